@@ -1,12 +1,27 @@
-# A machine that is put back erases confirmed clicks (open)
+# A machine that was put back erased confirmed clicks
 
 **Found by** a fault test, and shown again by the independent check of histories, made by a model (K72).
 
-**How it shows.** Node 3 is down while nodes 1 and 2 confirm clicks. Node 2 is put back from an image, configuration and all, and starts with node 3 while node 1 is away.
-900 clicks are confirmed, and 600 are sealed.
+**How it showed.** Node 3 is down while nodes 1 and 2 confirm clicks. Node 2 is put back from an image, configuration and all, and starts with node 3 while node 1 is away.
+900 clicks were confirmed, and 600 were sealed, in silence.
 
-**Cause.** Nothing on node 2 shows that it is old, so it votes. When node 1 returns, the new leader overwrites the only copy.
+**Cause.** Nothing on node 2 shows that it is old, so it votes. When node 1 returned, the new leader overwrote the only copy. Reading the code showed two more ends.
+Both histories could use one term, so that different entries passed for the same. And a node whose checkpoint held the lost entries could never follow again.
 
-**Not tried yet.** Node 1 knows that those entries were committed, and could keep and resend their clicks.
+**Fix.** [Forks](../docs/internals/forks.md) describes it. Terms follow the clock. A click replica keeps every row that it drops, and stores it again through the leader.
+A replica that has committed what the leader lacks takes the leader's state.
 
-**Test.** `LostMachinesTest.aMachineThatIsPutBackWhileItsWitnessIsAwayErasesNoClick`, expected to fail.
+**Wrong guesses.**
+
+- *Rescue only what is known to be committed.* The last entry before a crash may be confirmed with no trace of that on this disk, and it is just the one that a lying disk loses.
+- *A leader that lacks my committed entry proves a fork.* A deposed one may lack it, so the leader first has a quorum confirm its term.
+- *Set the whole replica aside.* The machine that was put back has given up its vote by then, so the shard needs this one's.
+- *The later history wins in every shard.* In 5 of 400 schedules a ledger shard was left behind its click shard, and no day sealed again. In those that were traced, a leader had gone on in its old term. The click shard now sends empty batches, and the recount fills them.
+
+**Cost.** A follower whose entries are replaced first writes their rows to a file. A write that was answered `unknown` is now stored more often, perhaps hours later.
+Catching up by files reads the log once, and the archive's segments at the same positions. Terms no longer count elections. Nothing is on a click's path.
+
+**What stays** is listed in the manual. A click that is over 24 h old when it returns is archived and reported, but not billed. Past the horizon the rules can't tell it
+from a retry, and a row has no field for a first stamp. If the day is cut first, the clicks are on the next invoice. The script for K72 doesn't wait for node 1, and reads only the first day.
+
+**Tests.** `LostMachinesTest` has both invoices on real processes. `ForkTest` draws the segment's size, checkpoints, cuts and crashes; its `alsoIfTheWitnessIsAwayForOverADay` is expected to fail.

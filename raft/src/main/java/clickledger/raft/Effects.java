@@ -10,6 +10,11 @@ public interface Effects {
     /** Asks for any member's checkpoint at or past {@code index}, to be given to {@link Raft#restore}. It may be asked again. */
     void fetchCheckpoint(long index);
 
+    /** The term in which to stand after this one. Any later one is safe. */
+    default long termAfter(long term) {
+        return term + 1;
+    }
+
     /** A number from 0 to {@code bound - 1}. */
     int random(int bound);
 }

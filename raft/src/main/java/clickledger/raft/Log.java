@@ -78,7 +78,7 @@ public final class Log {
         return term(lastIndex());
     }
 
-    boolean has(long index, long term) {
+    public boolean has(long index, long term) {
         return index >= baseIndex && index <= lastIndex() && term(index) == term;
     }
 

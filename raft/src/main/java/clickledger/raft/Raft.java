@@ -113,6 +113,33 @@ public final class Raft {
         }
     }
 
+    /** Drops the log, committed entries too. Only for a history that the group has left, because a voter forgot it. */
+    public void abandon(Base next) {
+        stepDown();
+        log.reset(next);
+        output.write(new Write.Reset(next));
+    }
+
+    /**
+     * Names other voters without anyone's consent, in a term after {@code latestTerm}. Only for the latest log of a group that can
+     * never have a quorum again. What only the lost voters had is gone.
+     */
+    public void impose(List<MemberId> voters, long latestTerm) {
+        enterTerm(effects.termAfter(Math.max(term(), latestTerm)), self);
+        Entry change = new Entry.Change(term(), Voters.of(voters));
+        log.append(change);
+        output.write(new Write.Entries(log.lastIndex(), List.of(change)));
+    }
+
+    /** The first of the entries that {@link #receive} would replace, or else the index behind the log's last. */
+    public long firstReplacedBy(Message.Append append) {
+        boolean fits = append.term() >= term()
+                && append.previousIndex() >= log.commitIndex()
+                && log.has(append.previousIndex(), append.previousTerm());
+        int known = fits ? knownEntries(append) : append.entries().size();
+        return known < append.entries().size() ? append.previousIndex() + known + 1 : log.lastIndex() + 1;
+    }
+
     public void stepDown() {
         become(new Following(null));
         timer.awaitElection();
@@ -193,7 +220,7 @@ public final class Raft {
      * and count a vote that was given to the longer one.
      */
     private void stand() {
-        enterTerm(term() + 1, self);
+        enterTerm(effects.termAfter(term()), self);
         become(new Standing(new HashSet<>()));
         Message.Vote request = new Message.Vote(term(), log.lastIndex(), log.lastTerm());
         output.afterSync(() -> {
@@ -261,12 +288,7 @@ public final class Raft {
         }
         // A repeated or overtaken append must not drop the entries behind its own.
         List<Entry> entries = append.entries();
-        int known = 0;
-        while (known < entries.size()
-                && log.has(
-                        append.previousIndex() + known + 1, entries.get(known).term())) {
-            known++;
-        }
+        int known = knownEntries(append);
         if (known < entries.size()) {
             Write.Entries fresh = new Write.Entries(
                     append.previousIndex() + known + 1, List.copyOf(entries.subList(known, entries.size())));
@@ -277,6 +299,17 @@ public final class Raft {
         long sharedIndex = append.previousIndex() + entries.size();
         log.commit(Math.min(append.commitIndex(), sharedIndex));
         acknowledge(leader, sharedIndex);
+    }
+
+    private int knownEntries(Message.Append append) {
+        List<Entry> entries = append.entries();
+        int known = 0;
+        while (known < entries.size()
+                && log.has(
+                        append.previousIndex() + known + 1, entries.get(known).term())) {
+            known++;
+        }
+        return known;
     }
 
     private void trimmed(MemberId leader, Message.Trimmed trimmed) {

@@ -14,6 +14,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -79,6 +80,11 @@ final class Product {
             @Override
             public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
                 return wrapped.restore(spec, files, checkpoint, lost);
+            }
+
+            @Override
+            public Salvage salvage() {
+                return clicks(0, new ParquetArchive()).salvage();
             }
 
             @Override

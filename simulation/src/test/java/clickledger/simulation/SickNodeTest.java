@@ -65,11 +65,11 @@ class SickNodeTest {
         found(3);
         scheduler.runFor(30_000);
         silenceDataFrom(leader());
-        long firstTerm = term();
+        int before = world.group(SHARD).termsWithALeader();
         writeFor(600_000);
 
         // Without the growing wait there are two elections every 27 s.
-        assertThat(term() - firstTerm).isBetween(3L, 20L);
+        assertThat(world.group(SHARD).termsWithALeader() - before).isBetween(3, 20);
     }
 
     @Test

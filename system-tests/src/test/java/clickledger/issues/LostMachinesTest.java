@@ -3,13 +3,11 @@ package clickledger.issues;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,42 +30,35 @@ class LostMachinesTest {
     Path folder;
 
     @Test
-    @KnownIssue(failsWith = "900 clicks were confirmed, and 600 are billed")
     void aMachineThatIsPutBackWhileItsWitnessIsAwayErasesNoClick() throws IOException {
         try (ManualCluster cluster = start()) {
-            LocalNode witness = cluster.local().node(1);
-            LocalNode putBack = cluster.local().node(2);
-            LocalNode behind = cluster.local().node(3);
-            cluster.store("/v1/clicks", clicks("a"));
-            behind.kill();
-            putBack.kill();
-            copy(putBack.directory(), folder.resolve("image"));
-            putBack.start(Launch.PLAIN);
-            cluster.store("/v1/clicks", clicks("b"));
-            cluster.local().kill();
-
-            Files.move(putBack.directory(), folder.resolve("lost"));
-            Files.move(folder.resolve("image"), putBack.directory());
-            putBack.start(Launch.PLAIN);
-            behind.start(Launch.PLAIN);
-            eventually().until(() -> LocalCluster.isReady(behind));
-            eventually()
-                    .until(() -> cluster.node(3).post("/v1/clicks", clicks("c")).status() == 200);
-            witness.start(Launch.PLAIN);
-            eventually().until(() -> LocalCluster.isReady(witness));
+            goOnWithoutTheWitness(cluster);
+            bringBackTheWitness(cluster);
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
 
-            long billed = cluster.awaitSeal("2027-02-01").required("clicks").asLong();
-            assertThat(billed)
-                    .withFailMessage("900 clicks were confirmed, and %d are billed", billed)
-                    .isEqualTo(900);
+            assertThat(billed(cluster, "2027-02-01")).isEqualTo(900);
         }
     }
 
     @Test
-    @KnownIssue(failsWith = "the intact survivor serves")
+    void clicksThatTheWitnessBringsAfterTheSealAreOnTheNextInvoice() throws IOException {
+        try (ManualCluster cluster = start()) {
+            goOnWithoutTheWitness(cluster);
+            cluster.setClock(NOON.plus(Duration.ofHours(20)));
+            assertThat(billed(cluster, "2027-02-01")).isEqualTo(600);
+            bringBackTheWitness(cluster);
+            cluster.setClock(NOON.plus(Duration.ofDays(2)));
+
+            assertThat(billed(cluster, "2027-02-02")).isEqualTo(300);
+        }
+    }
+
+    @Test
     void twoEmptiedDisksOfThreeAreFilledFromTheThird() throws IOException {
         try (ManualCluster cluster = start()) {
+            cluster.store("/v1/clicks", clicks("a"));
+            cluster.local().node(3).kill();
+            // With one node down, the survivor must have all that came before.
             cluster.store("/v1/clicks", clicks("a"));
             List<LocalNode> emptied = cluster.local().nodes().subList(1, 3);
             emptied.forEach(LocalNode::kill);
@@ -81,10 +72,47 @@ class LostMachinesTest {
                         .until(() -> cluster.node(node.id()).get("/v1/status").status() == 200);
             }
 
-            await("the intact survivor serves")
-                    .atMost(Duration.ofSeconds(30))
-                    .until(() -> cluster.node(1).post("/v1/clicks", clicks("a")).status() == 200);
+            for (LocalNode node : cluster.local().nodes()) {
+                Files.createFile(node.dataDir().resolve("lost-disks-are-gone"));
+            }
+            eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
+            cluster.store("/v1/clicks", clicks("b"));
+            cluster.setClock(NOON.plus(Duration.ofDays(1)));
+
+            assertThat(billed(cluster, "2027-02-01")).isEqualTo(600);
         }
+    }
+
+    /** Only node 2 is left with the clicks "b", and is down. */
+    private void goOnWithoutTheWitness(ManualCluster cluster) throws IOException {
+        LocalNode putBack = cluster.local().node(1);
+        LocalNode behind = cluster.local().node(3);
+        cluster.store("/v1/clicks", clicks("a"));
+        behind.kill();
+        putBack.kill();
+        copy(putBack.directory(), folder.resolve("image"));
+        putBack.start(Launch.PLAIN);
+        eventually().until(() -> LocalCluster.isReady(putBack));
+        cluster.store("/v1/clicks", clicks("b"));
+        cluster.local().kill();
+
+        Files.move(putBack.directory(), folder.resolve("lost"));
+        Files.move(folder.resolve("image"), putBack.directory());
+        putBack.start(Launch.PLAIN);
+        behind.start(Launch.PLAIN);
+        eventually().until(() -> LocalCluster.isReady(behind) && LocalCluster.isReady(putBack));
+        eventually().until(() -> cluster.node(3).post("/v1/clicks", clicks("c")).status() == 200);
+    }
+
+    private static void bringBackTheWitness(ManualCluster cluster) throws IOException {
+        cluster.local().node(2).start(Launch.PLAIN);
+        eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
+        Path rescued = cluster.local().node(2).dataDir().resolve("click-0/rescued");
+        eventually().until(() -> !Files.exists(rescued));
+    }
+
+    private static long billed(ManualCluster cluster, String period) {
+        return cluster.awaitSeal(period).required("clicks").asLong();
     }
 
     private ManualCluster start() throws IOException {

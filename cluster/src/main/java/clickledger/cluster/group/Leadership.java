@@ -99,6 +99,23 @@ public final class Leadership {
         return read;
     }
 
+    /** Completes once a quorum has shown after the call that it knows no later term, or fails with {@code NOT_LEADER}. */
+    public CompletableFuture<Done> confirm() {
+        Leader asked = leader;
+        if (asked == null) {
+            return CompletableFuture.failedFuture(notLeader());
+        }
+        long round = asked.round() + 1;
+        return rollCall().thenApply(done -> {
+            Predicate<MemberId> follows = voter -> voter.equals(raft.self())
+                    || followers().anyMatch(follower -> follower.id().equals(voter) && follower.round() >= round);
+            if (!asked.equals(leader) || !raft.log().voters().isQuorum(follows)) {
+                throw notLeader();
+            }
+            return done;
+        });
+    }
+
     public void transfer(MemberId successor) {
         withLeader(current -> current.transfer(successor));
     }

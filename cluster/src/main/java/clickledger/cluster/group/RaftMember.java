@@ -4,6 +4,8 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.Effects;
@@ -19,8 +21,12 @@ import clickledger.raft.Write;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,11 @@ public final class RaftMember {
     private static final long MAX_UNSYNCED_BYTES = 128 << 20;
     private static final int MAX_DEFERRED_APPENDS = 1024;
 
+    /** So many heartbeats take longer than a new leader needs to find where the logs agree. */
+    private static final int ESTRANGED_HEARTBEATS = 3;
+
+    private static final int MAX_TERM_STEP = 1000;
+
     private final ShardId shard;
     private final RaftLog disk;
     private final Machine machine;
@@ -43,8 +54,17 @@ public final class RaftMember {
     private final Leadership leadership;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-    /** Appends that wait for the replica to apply its backlog, so that a slow majority slows the leader. */
-    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final Function<List<LogPayload>, CompletableFuture<Done>> beforeDrop;
+
+    /** Appends that wait for {@link #beforeDrop}, or for the replica to apply its backlog, so that a slow majority slows the leader. */
+    private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
+
+    /** The end of the log that {@link #beforeDrop} has seen to, or is at. */
+    private @Nullable Drop drop;
+
+    private int leaderNode;
+    private int unmatchedHeartbeats;
+    private boolean frozen;
 
     private volatile Status status;
     private @Nullable StateMachine stateMachine;
@@ -77,7 +97,18 @@ public final class RaftMember {
         }
     }
 
-    public RaftMember(ShardId shard, RaftLog disk, Machine machine, RaftNetwork network) {
+    private record Deferred(MemberId from, Message.Append append) {}
+
+    private record Drop(long firstIndex, Base last, CompletableFuture<Done> allowed) {}
+
+    /** {@code beforeDrop} is given the commands that a leader's entries would replace, and says when they may go */
+    public RaftMember(
+            ShardId shard,
+            RaftLog disk,
+            Machine machine,
+            RaftNetwork network,
+            Function<List<LogPayload>, CompletableFuture<Done>> beforeDrop) {
+        this.beforeDrop = beforeDrop;
         this.shard = shard;
         this.disk = disk;
         this.machine = machine;
@@ -152,6 +183,45 @@ public final class RaftMember {
         step(() -> raft.restore(checkpoint));
     }
 
+    /** The node of a leader that has long found no entry that this log shares with its own. */
+    public OptionalInt estrangedLeader() {
+        return unmatchedHeartbeats >= ESTRANGED_HEARTBEATS && log().commitIndex() >= 0 && !frozen && !stopped
+                ? OptionalInt.of(leaderNode)
+                : OptionalInt.empty();
+    }
+
+    /** While it is frozen it hears nothing and stands for nothing, so it makes no promise that {@link #abandon} would break. */
+    public void setFrozen(boolean now) {
+        frozen = now;
+        deferred.clear();
+        unmatchedHeartbeats = 0;
+    }
+
+    /** See {@link Raft#abandon}. The replica must be detached. */
+    public void abandon(Base next) {
+        fedIndex = next.index();
+        acknowledgedIndex = -1;
+        trimmedAwayIndex = -1;
+        step(() -> raft.abandon(next));
+    }
+
+    /** See {@link Raft#impose}. */
+    public void impose(List<MemberId> voters, long latestTerm) {
+        step(() -> raft.impose(voters, latestTerm));
+    }
+
+    /** Those of the log's commands from that index on. */
+    public List<LogPayload> commandsFrom(long firstIndex) {
+        return LongStream.rangeClosed(Math.max(firstIndex, log().baseIndex() + 1), log().lastIndex())
+                .mapToObj(log()::entry)
+                .<LogPayload>mapMulti((entry, commands) -> {
+                    if (entry instanceof Entry.Command(long _, LogPayload payload) && payload.sizeBytes() > 0) {
+                        commands.accept(payload);
+                    }
+                })
+                .toList();
+    }
+
     /** Starts to feed a replica that stands at a checkpoint which {@link #restore} has been given. */
     public void attach(StateMachine replica) {
         stateMachine = replica;
@@ -206,10 +276,8 @@ public final class RaftMember {
     }
 
     void tick(boolean heartbeat) {
-        while (!deferred.isEmpty() && backlogBytes() <= maxBacklogBytes) {
-            step(deferred.removeFirst());
-        }
-        if (raft.term() == 0 && courtesyTicks-- > 0) {
+        takeDeferred();
+        if (frozen || (raft.term() == 0 && courtesyTicks-- > 0)) {
             return;
         }
         step(() -> {
@@ -226,7 +294,7 @@ public final class RaftMember {
     }
 
     void receive(int fromNode, Letter letter) {
-        if (letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
+        if (frozen || letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
             return;
         }
         MemberId from = new MemberId(fromNode, letter.from());
@@ -241,13 +309,43 @@ public final class RaftMember {
             }
             leaderHeardMs = machine.loop().elapsedMs();
             acknowledgedIndex = Math.max(acknowledgedIndex, heartbeat.commitIndex());
+            leaderNode = fromNode;
+            unmatchedHeartbeats = heartbeat.commitIndex() < 0 ? unmatchedHeartbeats + 1 : 0;
         }
-        Runnable receipt = () -> raft.receive(from, message);
-        if (!(message instanceof Message.Append) || (deferred.isEmpty() && backlogBytes() <= maxBacklogBytes)) {
-            step(receipt);
+        if (!(message instanceof Message.Append append) || (deferred.isEmpty() && mayTake(append))) {
+            step(() -> raft.receive(from, message));
         } else if (deferred.size() < MAX_DEFERRED_APPENDS) {
-            deferred.add(receipt);
+            deferred.add(new Deferred(from, append));
         }
+    }
+
+    private void takeDeferred() {
+        while (!deferred.isEmpty() && mayTake(deferred.getFirst().append())) {
+            Deferred next = deferred.removeFirst();
+            step(() -> raft.receive(next.from(), next.append()));
+        }
+    }
+
+    private boolean mayTake(Message.Append append) {
+        if (backlogBytes() > maxBacklogBytes) {
+            return false;
+        }
+        long firstIndex = raft.firstReplacedBy(append);
+        if (firstIndex > log().lastIndex()) {
+            return true;
+        }
+        Base last = log().baseAt(log().lastIndex());
+        if (drop == null || drop.firstIndex() > firstIndex || !drop.last().equals(last)) {
+            drop = new Drop(firstIndex, last, beforeDrop.apply(commandsFrom(firstIndex)));
+            Futures.whenDone(machine.loop().adopt(drop.allowed()), (_, failure) -> {
+                if (failure == null) {
+                    takeDeferred();
+                } else {
+                    fail(new IOException("cannot keep the entries that a leader replaces", Refusal.unwrap(failure)));
+                }
+            });
+        }
+        return drop.allowed().state() == Future.State.SUCCESS;
     }
 
     /** Every call of the core goes through here, so that its results are passed on and its failure stops the member. */
@@ -344,6 +442,16 @@ public final class RaftMember {
             if (stateMachine != null) {
                 stateMachine.needsCheckpoint();
             }
+        }
+
+        /**
+         * Voters that have forgotten a term could use it again, and their entries would pass for those of that term. With the
+         * time as the term they don't, and the history that went on last wins.
+         */
+        @Override
+        public long termAfter(long term) {
+            long nowMs = machine.wallClock().millis();
+            return nowMs > term ? nowMs : term + 1 + random(MAX_TERM_STEP);
         }
 
         @Override

@@ -181,7 +181,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         });
     }
 
-    private CompletableFuture<Optional<Offer>> offerOf(int node) {
+    CompletableFuture<Optional<Offer>> offerOf(int node) {
         return ask(node, new FileSource.ReadCheckpoint(shard))
                 .handle((checkpoint, failure) ->
                         failure == null ? Optional.of(new Offer(node, checkpoint)) : Optional.empty());

@@ -41,19 +41,23 @@ final class MendHistory {
         }
     }
 
-    synchronized void add(ShardId shard, Derived kind, String detail) {
+    void add(ShardId shard, Derived kind, String detail) {
+        add(shard, kind.label(), detail);
+    }
+
+    synchronized void add(ShardId shard, String kind, String detail) {
         String shown = detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS));
         Mended earlier = mends.stream()
-                .filter(mend -> mend.shard().equals(shard) && mend.kind().equals(kind.label()))
+                .filter(mend -> mend.shard().equals(shard) && mend.kind().equals(kind))
                 .findAny()
-                .orElse(new Mended(shard, kind.label(), 0, 0, ""));
+                .orElse(new Mended(shard, kind, 0, 0, ""));
         long nowMs = machine.wallClock().millis();
         if (earlier.lastDetail().equals(shown) && nowMs - earlier.lastAtMs() < REPLAY_MS) {
             return;
         }
-        LOG.warn("{} mends its {}: {}", shard, kind.label(), detail);
+        LOG.warn("{} mends its {}: {}", shard, kind, detail);
         mends.remove(earlier);
-        mends.add(new Mended(shard, kind.label(), earlier.count() + 1, nowMs, shown));
+        mends.add(new Mended(shard, kind, earlier.count() + 1, nowMs, shown));
         machine.loop().execute(this::save);
     }
 

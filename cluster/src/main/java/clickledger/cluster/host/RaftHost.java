@@ -48,6 +48,7 @@ public final class RaftHost implements ReplicaHost {
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
     private final Laggards laggards;
+    private final Revival revival;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
 
     /** No replica starts before it is settled whether this disk founds any. */
@@ -65,6 +66,7 @@ public final class RaftHost implements ReplicaHost {
         loop = services.loop();
         spread = new LeaderSpread(services);
         laggards = new Laggards(services);
+        revival = new Revival(services, keepers);
     }
 
     /**
@@ -187,6 +189,12 @@ public final class RaftHost implements ReplicaHost {
 
     private void serve() {
         FileSource.serve(services, keepers::get);
+        revival.serve();
+        services.transport()
+                .serve(
+                        ForkWatch.Ask.class,
+                        (_, ask) -> Steps.done()
+                                .thenComposeAsync(_ -> ForkWatch.answer(ask, keepers.get(ask.shard())), loop));
         services.transport().serve(Membership.Invite.class, (_, invite) -> {
             loop.execute(() -> keep(invite.shard(), true).ifPresent(ReplicaKeeper::invited));
             return Steps.done();
@@ -210,6 +218,7 @@ public final class RaftHost implements ReplicaHost {
         every(Laggards.CHECK_MS, () -> laggards.check(runs()));
         every(1000, this::findLostReplicas);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
+        afterEach(2000, revival::check);
         afterEach(200, scrubber::checkSuspects);
         every(200, scrubber::startPasses);
     }

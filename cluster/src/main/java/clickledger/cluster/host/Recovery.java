@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
@@ -11,8 +12,10 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.Salvage;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import clickledger.raft.Voters;
 import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -69,6 +73,10 @@ final class Recovery {
     private final ShardFolder folder;
     private final Set<String> suspects;
     private final Trust trust;
+    private final Rescue rescue;
+
+    /** Set while the member is frozen, until an attempt has given up its history for that node's, or has failed. */
+    ForkWatch.@Nullable Fork fork;
 
     /** The files that are wrong though they pass every check, until a copy has replaced them. */
     final Set<String> disguised = new HashSet<>();
@@ -91,7 +99,14 @@ final class Recovery {
     /** Since when a copy has lacked only what all replicas in reach lack. */
     private OptionalLong stuckSinceMs = OptionalLong.empty();
 
-    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects, Trust trust) {
+    Recovery(
+            HostServices services,
+            ShardId shard,
+            ShardFolder folder,
+            Set<String> suspects,
+            Trust trust,
+            Rescue rescue) {
+        this.rescue = rescue;
         this.trust = trust;
         this.services = services;
         this.shard = shard;
@@ -135,7 +150,16 @@ final class Recovery {
                     Trust.Level level = trustOnceLoaded.get();
                     attempt.own = folder.checkpoint();
                     attempt.ownFiles = Set.copyOf(folder.listedFiles());
+                    if (attempt.joined != null) {
+                        return attempt.join(attempt.joined);
+                    }
                     return copying || level == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(level);
+                })
+                .whenComplete((_, _) -> {
+                    if (attempt.joined != null) {
+                        fork = null;
+                        member.setFrozen(false);
+                    }
                 })
                 .thenApply(_ -> {
                     present.clear();
@@ -173,6 +197,7 @@ final class Recovery {
         private final FileStore store;
         private final FileCheck check;
         private final FileCopier copier;
+        private final ForkWatch.@Nullable Fork joined = fork;
 
         /** What the last walk could neither find nor fetch. */
         private final List<NamedFile> lost = new ArrayList<>();
@@ -248,6 +273,30 @@ final class Recovery {
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
         }
 
+        /** Gives up its own history for the leader's, though that may be shorter. */
+        CompletableFuture<Done> join(ForkWatch.Fork winner) {
+            mustCopy = true;
+            Base base = winner.answer().base();
+            CompletableFuture<Done> taken = winner.answer().hasCheckpoint() || base.index() >= 0
+                    ? copyCheckpoint(1)
+                    : rescueWhatIsNotIn(null)
+                            .thenCompose(_ -> loop.blocking(folder::startAfresh))
+                            .thenApply(done -> {
+                                installed = true;
+                                member.abandon(base);
+                                return done;
+                            });
+            return taken.thenApply(done -> {
+                services.mends()
+                        .add(
+                                shard,
+                                Rescue.KIND,
+                                "the shard had gone on without entries that it had committed, so this replica took the"
+                                        + " history of node " + winner.node());
+                return done;
+            });
+        }
+
         /** It keeps the files that the other checkpoint names too, without reading them. */
         CompletableFuture<Done> replace(Trust.Level level) {
             skipped = unsampledOldParts(folder.listedFiles());
@@ -278,10 +327,14 @@ final class Recovery {
                         if (offer.isPresent()) {
                             return copyCheckpoint(1);
                         }
-                        // The others may have none yet, or only older ones.
-                        Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
+                        askForCheckpoint();
                         return otherwise.get();
                     });
+        }
+
+        /** The others may have stored none yet, or only older ones. */
+        private void askForCheckpoint() {
+            Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
         }
 
         private boolean decodes(StoredCheckpoint offered) {
@@ -439,9 +492,14 @@ final class Recovery {
             if (round > MAX_COPY_ROUNDS) {
                 return giveUpCopy("no replica in reach can give all the files of its checkpoint");
             }
-            long minIndex = member.neededCheckpointIndex();
-            return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(newest -> {
+            long minIndex = joined == null
+                    ? member.neededCheckpointIndex()
+                    : joined.answer().base().index();
+            CompletableFuture<Optional<FileCopier.Offer>> offered =
+                    joined == null ? copier.newestCheckpoint(minIndex, this::decodes) : copier.offerOf(joined.node());
+            return offered.thenCompose(newest -> {
                 if (newest.isEmpty()) {
+                    askForCheckpoint();
                     return giveUpCopy("no replica in reach has a checkpoint past entry " + minIndex);
                 }
                 FileCopier.Offer offer = newest.get();
@@ -527,17 +585,40 @@ final class Recovery {
                     });
         }
 
+        /** A log that leads up to the next checkpoint shows that both have one history. */
+        private CompletableFuture<Done> rescueWhatIsNotIn(@Nullable StoredCheckpoint next) {
+            if (joined == null
+                    && next != null
+                    && member.log().has(next.index(), next.base().term())) {
+                return Steps.done();
+            }
+            return loop.blocking(folder::beforeCopy).thenCompose(before -> {
+                List<LogPayload> entries =
+                        member.commandsFrom(before.map(StoredCheckpoint::index).orElse(-1L) + 1);
+                return rescue.keep(
+                        before.map(last -> new Salvage.State(last.checkpoint(), folder.filesBeforeCopy(store)))
+                                .orElse(null),
+                        entries,
+                        next == null ? null : new Salvage.State(next.checkpoint(), store));
+            });
+        }
+
         private CompletableFuture<Done> install(FileCopier.Offer offer) {
             StoredCheckpoint copy = offer.checkpoint();
-            return loop.blocking(() -> {
+            return rescueWhatIsNotIn(copy)
+                    .thenCompose(_ -> loop.blocking(() -> {
                         folder.writeCheckpoint(copy);
                         return Done.DONE;
-                    })
+                    }))
                     .thenApply(done -> {
                         suspects.clear();
                         disguised.clear();
                         installed = true;
-                        member.restore(copy.base());
+                        if (joined == null) {
+                            member.restore(copy.base());
+                        } else {
+                            member.abandon(copy.base());
+                        }
                         LOG.info(
                                 "{} copied the checkpoint at entry {} from node {}", shard, copy.index(), offer.node());
                         if (damage != null && lost.isEmpty()) {

@@ -50,6 +50,8 @@ final class ReplicaKeeper {
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
     private final Recovery recovery;
+    private final Rescue rescue;
+    private final ForkWatch forks;
 
     /** Completes with {@code Closed} or {@code Removed}. */
     private final CompletableFuture<Ending> last = new CompletableFuture<>();
@@ -76,7 +78,9 @@ final class ReplicaKeeper {
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
         trust = new Trust(services, folder);
-        recovery = new Recovery(services, shard, folder, suspects, trust);
+        rescue = new Rescue(services, shard, factory);
+        forks = new ForkWatch(services, this::forked);
+        recovery = new Recovery(services, shard, folder, suspects, trust, rescue);
         invitedUntilMs = loop.elapsedMs();
     }
 
@@ -86,6 +90,7 @@ final class ReplicaKeeper {
                 CompletableFuture.anyOf(ready, last)
                         .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
                         .thenCompose(_ -> closeMember())
+                        .thenCompose(_ -> rescue.close())
                         .thenCompose(_ -> last.join() instanceof Ending.Removed ? deleteUntilDone() : Steps.done()),
                 (_, failure) -> {
                     if (failure != null) {
@@ -121,7 +126,7 @@ final class ReplicaKeeper {
 
     /** The leader has ruled so, but it may not know yet of an invitation by another. */
     void unwanted() {
-        if (loop.elapsedMs() >= invitedUntilMs) {
+        if (loop.elapsedMs() >= invitedUntilMs && rescue.isIdle()) {
             end(new Ending.Removed());
         }
     }
@@ -135,6 +140,17 @@ final class ReplicaKeeper {
         MemberWatch current = watch;
         if (current != null && !last.isDone() && !current.member.failure().isDone()) {
             current.check(run);
+            rescue.check();
+            forks.check(current.member);
+        }
+    }
+
+    private void forked(ForkWatch.Fork found) {
+        RaftMember member = member();
+        if (member != null) {
+            member.setFrozen(true);
+            recovery.fork = found;
+            endRun(new Ending.Behind());
         }
     }
 
@@ -234,7 +250,12 @@ final class ReplicaKeeper {
                     services.identity()
                             .takeDamage(shard)
                             .ifPresent(damage -> trust.repaired(damage + ", so it set its log aside"));
-                    RaftMember member = new RaftMember(shard, log, services.machine(), services.raft());
+                    RaftMember member = new RaftMember(
+                            shard,
+                            log,
+                            services.machine(),
+                            services.raft(),
+                            dropped -> rescue.keep(null, dropped, null));
                     Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
                     member.restore(checkpointBase());
                     watch = new MemberWatch(services, this, member, spread);
@@ -250,6 +271,7 @@ final class ReplicaKeeper {
     private CompletableFuture<Done> closeMember() {
         RaftMember member = member();
         watch = null;
+        recovery.fork = null;
         return member == null ? Steps.done() : member.close();
     }
 
@@ -265,7 +287,7 @@ final class ReplicaKeeper {
                                     this::trustOnceLoaded)
                             .thenCompose(start -> {
                                 trust.prepared(start.outcome());
-                                return cancelled.getAsBoolean()
+                                return cancelled.getAsBoolean() || recovery.fork != null
                                         ? CompletableFuture.completedFuture(new Ending.Closed())
                                         : serve(
                                                 new ReplicaRun(services, member, folder, store, suspects, start),

@@ -5,6 +5,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
@@ -193,6 +194,60 @@ final class ShardFolder {
         } else {
             disk.replace(aside, new byte[0]);
         }
+    }
+
+    /** Its own checkpoint, also while a copy has set that aside. Nothing if it is damaged. */
+    synchronized Optional<StoredCheckpoint> beforeCopy() throws IOException {
+        String path = disk.exists(shard + "/checkpoint") ? shard + "/checkpoint" : displaced() + "/" + OWN_CHECKPOINT;
+        return SmallFile.readUnlessDamaged(disk, path, FORMAT, StoredCheckpoint.class);
+    }
+
+    /** Reads the files of {@link #beforeCopy}. It doesn't wait. */
+    FileStore filesBeforeCopy(FileStore current) {
+        return new FileStore() {
+            @Override
+            public void read(String name, long position, byte[] into, int offset, int length) {
+                String aside = displaced() + "/" + name;
+                if (!disk.exists(aside)) {
+                    current.read(name, position, into, offset, length);
+                    return;
+                }
+                try {
+                    if (readableBytes(aside) < position + length) {
+                        throw new DamagedFileException(name, "it is missing or too short");
+                    }
+                    System.arraycopy(disk.read(aside, position, length), 0, into, offset, length);
+                } catch (UnreadableException e) {
+                    throw new DamagedFileException(name, e.problem());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
+            @Override
+            public Sink create(String name) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public List<String> list() {
+                return current.list();
+            }
+
+            @Override
+            public void delete(String name) {
+                throw new UnsupportedOperationException();
+            }
+        };
+    }
+
+    /** Leaves no checkpoint, and no copy under way, so that the replica starts from the log's first entry. */
+    synchronized Done startAfresh() throws IOException {
+        var _ = undoCopy();
+        disk.delete(shard + "/copying");
+        disk.delete(outvotedPath());
+        outvoted = null;
+        return deleteCheckpoint();
     }
 
     /** Makes its own checkpoint good again, and says whether there was a copy to undo. */

@@ -9,6 +9,7 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -16,6 +17,8 @@ import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,10 +59,18 @@ final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine
         Machine machine = (Machine) Proxy.newProxyInstance(
                 Machine.class.getClassLoader(),
                 new Class<?>[] {Machine.class},
-                (_, method, _) -> method.getName().equals("loop") ? loop : random);
+                (_, method, _) -> switch (method.getName()) {
+                    case "loop" -> loop;
+                    case "wallClock" -> InstantSource.fixed(Instant.ofEpochMilli(1));
+                    default -> random;
+                });
         PhysicalLog log = new PhysicalLog(recovered, 1, stalling, this, 1 << 16);
         raft = new RaftMember(
-                ShardId.click(0), log, machine, new RaftNetwork(loop, this, SHARDS * MEMORY_BYTES, SHARDS));
+                ShardId.click(0),
+                log,
+                machine,
+                new RaftNetwork(loop, this, SHARDS * MEMORY_BYTES, SHARDS),
+                _ -> CompletableFuture.completedFuture(Done.DONE));
         raft.attach(this);
     }
 

@@ -24,6 +24,7 @@ import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.Salvage;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -57,6 +58,11 @@ public final class ClickShard implements Replica {
         @Override
         public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
             return ClickClaims.of(this, checkpoint);
+        }
+
+        @Override
+        public Salvage salvage() {
+            return ClickSalvage.of(archive);
         }
 
         @Override

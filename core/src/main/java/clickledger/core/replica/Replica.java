@@ -33,6 +33,10 @@ public interface Replica {
         default List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
             return List.of();
         }
+
+        default Salvage salvage() {
+            return Salvage.NONE;
+        }
     }
 
     /**

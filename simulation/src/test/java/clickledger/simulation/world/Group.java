@@ -85,6 +85,15 @@ public final class Group {
                                 && log.voters().isQuorum(voter -> nodes.contains(world.node(voter.node()))));
     }
 
+    /** After a history was given up: from here on, the replicas must agree again. */
+    public void forgetApplied() {
+        applied.clear();
+    }
+
+    public int termsWithALeader() {
+        return leaders.size();
+    }
+
     public boolean hasHadLeader() {
         return !leaders.isEmpty();
     }

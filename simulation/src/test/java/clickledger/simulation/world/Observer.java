@@ -9,6 +9,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
@@ -44,6 +45,11 @@ final class Observer implements Replica {
             @Override
             public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
                 return real.claims(shard, checkpoint);
+            }
+
+            @Override
+            public Salvage salvage() {
+                return group.shard().kind() == ShardId.Kind.CLICK ? real.salvage() : Salvage.NONE;
             }
 
             @Override

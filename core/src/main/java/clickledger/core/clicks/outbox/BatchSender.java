@@ -7,6 +7,8 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Carries one lane's batches to its ledger shard while this replica leads, one delivery at a time. A new leader starts
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletionException;
 final class BatchSender {
     private static final long TIMEOUT_MS = 5000;
     private static final long RETRY_MS = 100;
+    private static final int MAX_STAND_INS = 4096;
 
     /**
      * A lane doesn't wait for the round once it holds its share of this much. More would make the next checkpoint larger,
@@ -36,6 +39,9 @@ final class BatchSender {
     private long acknowledged;
     private long roundMs = Long.MIN_VALUE;
     private long awaitedBatch;
+
+    /** Whether the last answer showed that the ledger has lost batches which the lane has dropped as delivered. */
+    private boolean ledgerWentBack;
 
     BatchSender(ReplicaContext context, ShardId ledgerShard, Lane lane) {
         this.context = context;
@@ -97,18 +103,41 @@ final class BatchSender {
                         context.shards()
                                 .callLeader(
                                         ledgerShard,
-                                        new DeliverBatches(context.shard().index(), batches),
+                                        new DeliverBatches(context.shard().index(), withStandIns(batches)),
                                         TIMEOUT_MS),
                         (applied, failure) -> {
-                            if (failure != null || applied.number() <= acknowledged) {
+                            if (failure != null) {
                                 retry();
                                 return;
                             }
+                            boolean advanced = applied.number() > acknowledged;
                             acknowledged = applied.number();
+                            ledgerWentBack = acknowledged < lane.delivered();
+                            if (!advanced) {
+                                retry();
+                                return;
+                            }
                             busy = false;
                             pause(applied.pauseMs());
                             wake();
                         });
+    }
+
+    /**
+     * A ledger shard goes back only if most of its disks do. It would wait for ever for the lost batches, so it gets empty ones, and
+     * the recount enters what they held.
+     */
+    private List<DeltaBatch> withStandIns(List<DeltaBatch> batches) {
+        if (!ledgerWentBack) {
+            return batches;
+        }
+        long endPosition = batches.getFirst().endPosition();
+        return Stream.concat(
+                        LongStream.rangeClosed(acknowledged + 1, lane.delivered())
+                                .limit(MAX_STAND_INS)
+                                .mapToObj(number -> new DeltaBatch(number, 0, endPosition, new byte[0])),
+                        batches.stream())
+                .toList();
     }
 
     private void pause(long pauseMs) {

@@ -1,0 +1,135 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.Disk;
+import clickledger.core.io.Format;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Log;
+import clickledger.raft.MemberId;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a shard go on from the most advanced log that is left, after most of its voters have lost theirs. Only an operator can know
+ * that those won't come back, and says so with a file in the data folder. It runs on the node's loop.
+ */
+final class Revival {
+    static final String CONSENT = "lost-disks-are-gone";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
+    private static final long TIMEOUT_MS = 1000;
+
+    /** The latest log first, and the lowest node among equals, so that all nodes choose the same. */
+    private static final Comparator<Remains> BEST_FIRST = Comparator.comparingLong(Remains::lastTerm)
+            .thenComparingLong(Remains::lastIndex)
+            .reversed()
+            .thenComparingInt(remains -> remains.member().node());
+
+    @Format(value = "revival.ask", since = 2)
+    record Ask(ShardId shard) implements Request<Remains> {}
+
+    /** What a node has of a shard. */
+    @Format(value = "revival.remains", since = 2)
+    record Remains(MemberId member, long term, long lastIndex, long lastTerm) {
+        static Remains of(RaftMember member) {
+            Log log = member.log();
+            return new Remains(
+                    member.self(),
+                    member.status().term(),
+                    log.lastIndex(),
+                    log.baseAt(log.lastIndex()).term());
+        }
+    }
+
+    private final HostServices services;
+    private final Map<ShardId, ReplicaKeeper> keepers;
+
+    Revival(HostServices services, Map<ShardId, ReplicaKeeper> keepers) {
+        this.services = services;
+        this.keepers = keepers;
+    }
+
+    void serve() {
+        services.transport()
+                .serve(Ask.class, (_, ask) -> CompletableFuture.supplyAsync(() -> answer(ask), services.loop()));
+    }
+
+    /** The consent ends once all the node's replicas serve, so that it can't cover a later loss. */
+    CompletableFuture<?> check() {
+        Disk disk = services.machine().data();
+        return services.loop().blocking(() -> disk.exists(CONSENT)).thenCompose(consents -> {
+            if (!consents) {
+                return Steps.done();
+            }
+            Collection<ReplicaKeeper> all = keepers.values();
+            if (!all.isEmpty() && all.stream().allMatch(Revival::serves)) {
+                return services.loop().blocking(() -> {
+                    disk.delete(CONSENT);
+                    return Done.DONE;
+                });
+            }
+            return Futures.each(List.copyOf(all), this::revive).thenApply(_ -> Done.DONE);
+        });
+    }
+
+    private static boolean serves(ReplicaKeeper keeper) {
+        ReplicaRun run = keeper.run();
+        RaftMember member = keeper.member();
+        return run != null && member != null && run.hasCaughtUp() && member.leaderSilenceMs() < TIMEOUT_MS;
+    }
+
+    private Remains answer(Ask ask) {
+        ReplicaKeeper keeper = keepers.get(ask.shard());
+        RaftMember member = keeper == null ? null : keeper.member();
+        if (member == null) {
+            throw ReplicaRun.catchingUp(ask.shard(), services.self());
+        }
+        return Remains.of(member);
+    }
+
+    /** Every voter's node must answer: one that is away may have its log, and more in it. */
+    private CompletableFuture<Done> revive(ReplicaKeeper keeper) {
+        RaftMember member = keeper.member();
+        if (member == null || !member.status().voterNodes().contains(services.self())) {
+            return Steps.done();
+        }
+        return services.loop()
+                .adopt(Futures.each(
+                        member.status().voterNodes(),
+                        node -> services.transport().call(node, new Ask(keeper.shard), TIMEOUT_MS)))
+                .handle((all, failure) -> {
+                    if (failure == null) {
+                        decide(member, all);
+                    } else {
+                        LOG.warn(
+                                "{} can go on without lost disks only once all its nodes answer: {}",
+                                keeper.shard,
+                                Refusal.of(failure).getMessage());
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    private void decide(RaftMember member, List<Remains> all) {
+        List<MemberId> present = all.stream().map(Remains::member).toList();
+        Remains best = all.stream().min(BEST_FIRST).orElseThrow();
+        if (best.equals(Remains.of(member)) && !member.log().voters().isQuorum(present::contains)) {
+            member.impose(present, all.stream().mapToLong(Remains::term).max().orElseThrow());
+            services.mends()
+                    .add(
+                            member.shard(),
+                            "lost_disks",
+                            "most of its voters had lost their logs, so it goes on from this node's entry "
+                                    + best.lastIndex() + ". What only the lost disks held is gone");
+        }
+    }
+}

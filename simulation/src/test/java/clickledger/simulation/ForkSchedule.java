@@ -1,0 +1,207 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.world.Invariant.CONFIRMED_IS_KEPT;
+import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
+
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One seed's run of the real replicas, in which one node of three is left with the only copy of confirmed clicks and voids. */
+final class ForkSchedule {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final World world;
+    private final ArchiveRows archive = new ArchiveRows();
+    private final Timekeeper time;
+    private final Writers writers;
+    private final Inspector inspector;
+    private final List<Attempt> clicks = new ArrayList<>();
+    private final Node witness;
+    private final Node forgetful;
+    private final Node behind;
+
+    ForkSchedule(long seed) {
+        scheduler = new Scheduler(seed);
+        random = scheduler.random();
+        // Small segments put the lost entries into checkpoints and archive files, and get the logs trimmed.
+        Setup setup = Setup.small(List.of(4, 16, 1024).get(random.nextInt(3)), false, 0);
+        world = new World(scheduler, setup.spec(), 3, Product.compared(setup.replicas()));
+        world.serveNodeRequests(new ModelRecount(world, archive));
+        time = new Timekeeper(world);
+        writers = new Writers(world);
+        inspector = new Inspector(world);
+        // There may be two histories for a while. The audit shows that one is left.
+        scheduler.demandOnly(EnumSet.complementOf(
+                EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
+        int first = random.nextInt(3);
+        witness = world.node(first + 1);
+        forgetful = world.node((first + 1) % 3 + 1);
+        behind = world.node((first + 2) % 3 + 1);
+    }
+
+    /** A machine is put back, and serves with one that knows no better, while the witness is down or cut off. */
+    void putBackMachine(long witnessAwayMs) {
+        awaitReady(world.nodes());
+        write();
+        world.network().isolate(behind);
+        SimulatedDisk oldData = forgetful.dataDisk().copy();
+        SimulatedDisk oldConfig = forgetful.configDisk().copy();
+        write();
+        world.network().heal();
+        world.network().isolate(witness);
+        inspector.check(
+                forgetful.promises().putBackMachine(oldData, oldConfig, false),
+                Invariant.INTACT_DISK_IS_BELIEVED,
+                () -> "the machine has had another log since its image");
+        Stream.of(witness, behind).filter(_ -> scheduler.chance(0.6)).forEach(Node::crash);
+        forgetful.expectDamage();
+        forgetful.start();
+        behind.start();
+        awaitReady(List.of(forgetful, behind));
+        write();
+        if (witnessAwayMs > 0) {
+            time.advanceTo(time.nowMs() + witnessAwayMs);
+            scheduler.runFor(3000);
+        }
+        world.network().heal();
+        witness.start();
+        for (int crashes = random.nextInt(3); crashes > 0; crashes--) {
+            scheduler.runFor(random.nextInt(1500));
+            Node crashed = scheduler.chance(0.7) ? witness : behind;
+            crashed.crash();
+            crashed.start();
+        }
+        audit();
+    }
+
+    /** Two disks are emptied, and the operator says that they are gone. */
+    void emptyTwoDisks() throws IOException {
+        write();
+        scheduler.runFor(2000);
+        for (Node node : List.of(forgetful, behind)) {
+            node.mount(node.newDisk(), scheduler.chance(0.5) ? node.configDisk() : node.newDisk());
+        }
+        if (scheduler.chance(0.5)) {
+            witness.crash();
+        }
+        world.nodes().forEach(Node::start);
+        scheduler.runFor(5000);
+        inspector.check(
+                world.groups().stream().allMatch(group -> group.leaders().isEmpty()),
+                Invariant.OLD_DISK_IS_REFUSED,
+                () -> "a shard goes on without the operator's word");
+        for (Node node : world.nodes()) {
+            node.dataDisk().replace("lost-disks-are-gone", new byte[0]);
+        }
+        write();
+        audit();
+        await(
+                "the consent ends",
+                () -> world.nodes().stream().noneMatch(node -> node.dataDisk().exists("lost-disks-are-gone")));
+    }
+
+    /** Three calls take under 24 h, so no click gets too old. They may pass a cut. */
+    private void write() {
+        for (int requests = 1 + random.nextInt(scheduler.chance(0.5) ? 3 : 40); requests > 0; requests--) {
+            List<Attempt> some =
+                    Stream.generate(this::click).limit(1 + random.nextInt(6)).toList();
+            writers.sendAttempts(some);
+            if (scheduler.chance(0.3)) {
+                Attempt of = clicks.get(random.nextInt(clicks.size()));
+                writers.sendVerdicts(List.of(new Verdict(
+                        "v" + clicks.size(), of.clickId(), Verdict.Action.VOID, null, of.eventTimeMs(), "t")));
+            }
+            await("a write is confirmed", writers::allAnswered);
+            scheduler.runFor(random.nextInt(200));
+        }
+        if (scheduler.chance(0.5)) {
+            time.advanceTo(time.nowMs() + 7 * HOUR_MS);
+            scheduler.runFor(random.nextInt(3000));
+        }
+        if (scheduler.chance(0.3)) {
+            world.spec().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
+        }
+    }
+
+    private Attempt click() {
+        clicks.add(new Attempt("c" + clicks.size(), 1 + random.nextInt(3), 1, time.nowMs(), 1000, null));
+        return clicks.getLast();
+    }
+
+    private void audit() {
+        scheduler.runFor(5000);
+        awaitReady(world.nodes());
+        // The last move of the manual clock may have been lost too.
+        time.advanceTo(time.nowMs() + 1);
+        await(
+                "all that was rescued is stored",
+                () -> world.nodes().stream()
+                        .allMatch(
+                                node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()));
+        world.groups().forEach(Group::forgetApplied);
+        scheduler.demandOnly(EnumSet.complementOf(EnumSet.of(Invariant.ONE_HISTORY)));
+        BillingCalendar calendar = world.spec().calendar();
+        int lastPeriod = calendar.periodOf(time.nowMs() + HOUR_MS);
+        long endMs = calendar.cutMs(lastPeriod);
+        time.advanceTo(endMs);
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
+        }
+
+        // It also compares the replicas' manifests and counters.
+        Truth truth =
+                new ArchiveAudit(inspector, archive, writers).truths(endMs).getFirst();
+        Set<Object> stored = truth.rows().stream()
+                .filter(row -> row.status() != ItemStatus.TOO_OLD && row.status() != ItemStatus.IN_FUTURE)
+                .map(Truth.Judged::item)
+                .collect(Collectors.toSet());
+        for (Truth.Judged told : writers.confirmed) {
+            inspector.check(
+                    told.status() == ItemStatus.IN_FUTURE || stored.contains(told.item()),
+                    CONFIRMED_IS_KEPT,
+                    () -> told + " was confirmed, and doesn't count");
+        }
+        inspector.check(
+                writers.sent.containsAll(stored)
+                        && writers.certainlyNotStored.stream().noneMatch(stored::contains),
+                CONFIRMED_IS_KEPT,
+                () -> "something counts that was refused, or never sent");
+        SealAudit seals = new SealAudit(inspector, List.of(truth));
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            seals.check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
+        }
+    }
+
+    private void awaitReady(List<Node> nodes) {
+        await("the nodes get ready", () -> nodes.stream().allMatch(Node::ready));
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        inspector.check(
+                scheduler.runUntil(condition, Inspector.PATIENCE_MS),
+                LIVE_AFTER_HEALING,
+                () -> "it never happens that " + what + ": " + world.groups());
+    }
+}

@@ -1,0 +1,44 @@
+package clickledger.simulation;
+
+import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Confirmed clicks that only one node still holds are billed once. */
+class ForkTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 1);
+    private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 60);
+
+    @Test
+    void afterAMachineWasPutBack() {
+        run(schedule -> schedule.putBackMachine(0));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "was confirmed, and doesn't count")
+    void alsoIfTheWitnessIsAwayForOverADay() {
+        new ForkSchedule(1).putBackMachine(25 * 3_600_000L);
+    }
+
+    @Test
+    void afterTwoDisksWereEmptied() {
+        run(schedule -> {
+            try {
+                schedule.emptyTwoDisks();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static void run(Consumer<ForkSchedule> story) {
+        Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
+                    story.accept(new ForkSchedule(seed));
+                    return seed;
+                });
+    }
+}
