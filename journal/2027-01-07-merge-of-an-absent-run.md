@@ -8,4 +8,7 @@
 
 **Fix.** A merge that meets a damaged or missing file is put off too. The host already hears of such a file from any work off the loop, and repairs it if it can. Keeping runs hot until they are merged would not help a file that is lost.
 
-**Test.** `WrongOutputTest.aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes`.
+**A wrong guess.** The check had found that cause by reading, and its script still failed after this fix. A stack trace showed a second reader: statements that no checkpoint named yet were being written again
+at the start, from cold runs and the cold statement before. A missing file now holds only that close, and says so. [Statements also stay hot](2027-01-07-cold-disk-not-refilled.md) until a checkpoint names them.
+
+**Tests.** `WrongOutputTest.aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes` and `anExceptionInAStatementHoldsOnlyTheClose`.

@@ -46,6 +46,7 @@ public final class Backup {
     /** With {@code recheck} it reads the files that the folder has already, and fetches the damaged ones again. */
     public Result take(int keep, boolean recheck) throws IOException {
         prepare(recheck);
+        folder.makeRoom(keep);
         source.forEach(spec.allShards(), shard -> {
             Optional<Checkpoint> existing = checkpoint(shard, 0);
             existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
@@ -124,8 +125,7 @@ public final class Backup {
     }
 
     private Optional<String> takeControl(Checkpoint before, Map<ShardId, Checkpoint> taken) {
-        Optional<Checkpoint> joined =
-                ControlSnapshot.between(before, takeCheckpoint(ShardId.CONTROL), spec.clickShards());
+        Optional<Checkpoint> joined = ControlSnapshot.between(before, takeCheckpoint(ShardId.CONTROL), spec);
         if (joined.isEmpty()) {
             return Optional.of("a period was sealed meanwhile");
         }

@@ -3,6 +3,7 @@ package clickledger.core.control;
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenTable;
@@ -24,7 +25,7 @@ public final class ControlSnapshot {
     }
 
     /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */
-    public static Optional<Checkpoint> between(Checkpoint before, Checkpoint after, int clickShards) {
+    public static Optional<Checkpoint> between(Checkpoint before, Checkpoint after, ClusterSpec spec) {
         Map<String, byte[]> earlier = ControlReplica.load(before);
         Map<String, byte[]> later = ControlReplica.load(after);
         if (!Arrays.equals(earlier.get(ControlReplica.PERIODS), later.get(ControlReplica.PERIODS))) {
@@ -33,7 +34,7 @@ public final class ControlSnapshot {
         byte[] rules = RuleRewind.between(
                 Objects.requireNonNull(earlier.get(ControlReplica.RULES)),
                 Objects.requireNonNull(later.get(ControlReplica.RULES)),
-                clickShards);
+                spec);
         byte[] state = ControlReplica.edit(after, concerns -> concerns.put(ControlReplica.RULES, rules));
         return Optional.of(new Checkpoint(after.index(), state, after.files()));
     }

@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Review {
     /** How often a rule was told to review its work, and the latest period that was mended. */
-    record Asked(long times, int period) {}
+    record Asked(long times, int period) {
+        static Asked again(@Nullable Asked before, int period) {
+            return before == null ? new Asked(1, period) : new Asked(before.times + 1, Math.max(before.period, period));
+        }
+    }
 
     /** What one step found on each shard. */
     record Found(List<Part<Attempt>> wanted, List<Part<VerdictRow>> surplusVoids) {

@@ -5,8 +5,12 @@ import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleTable.Saved;
 import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.io.Wire;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fits the rules to click shards that were copied while they ran. A void needs its rule, so the rules must be taken after
@@ -17,19 +21,19 @@ public final class RuleRewind {
     private RuleRewind() {}
 
     /** The rules and retractions of the {@code later} state of a {@link RuleTable}, with the {@code earlier} progress. */
-    public static byte[] between(byte[] earlier, byte[] later, int clickShards) {
+    public static byte[] between(byte[] earlier, byte[] later, ClusterSpec spec) {
         List<Stored> before = Wire.decode(earlier, Saved.class).rules();
         List<Stored> rewound = new ArrayList<>();
         for (Stored now : Wire.decode(later, Saved.class).rules()) {
             Stored then = rewound.size() < before.size()
                     ? before.get(rewound.size())
-                    : Stored.created(now.key(), now.rule(), clickShards);
-            rewound.add(rewind(now, then));
+                    : Stored.created(now.key(), now.rule(), spec.clickShards());
+            rewound.add(rewind(now, then, spec.calendar()));
         }
         return Wire.encode(new Saved(rewound));
     }
 
-    private static Stored rewind(Stored now, Stored then) {
+    private static Stored rewind(Stored now, Stored then, BillingCalendar calendar) {
         boolean retractedSince = now.rule().retracted() != null && then.rule().retracted() == null;
         Outcome outcome = retractedSince
                 ? now.rule().outcome().in(State.RETRACTING, null)
@@ -42,6 +46,20 @@ public final class RuleRewind {
                 now.key(),
                 now.rule().with(outcome),
                 firstVoidsSince ? work.withVoidsFrom(work.pass().end()) : work,
-                now.review());
+                review(now, then, calendar));
+    }
+
+    /**
+     * A burst spans shards, so one that was copied later may have voids for clicks that an earlier one lacks. A review
+     * withdraws them, once senders can no longer repeat those clicks.
+     */
+    private static Review.@Nullable Asked review(Stored now, Stored then, BillingCalendar calendar) {
+        if (now.rule().terms().maxClicksPerMinute() == null
+                || now.rule().outcome().voidedClicks() == then.rule().outcome().voidedClicks()) {
+            return now.review();
+        }
+        long lastMinuteEndMs = ClickRules.windowStartMs(now.work().pass().endMs() + ClickRules.MAX_AHEAD_MS) + 60_000;
+        int period = calendar.firstUncutPeriod(lastMinuteEndMs + ClickRules.MAX_AGE_MS);
+        return Review.Asked.again(now.review(), period);
     }
 }

@@ -19,7 +19,6 @@ import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -267,12 +266,8 @@ public final class RuleTable implements Concern {
             ClickFilter filter = stored.rule().terms().counted();
             if (filter.toEventMs() > Math.min(fromMs, calendar.startMs(period))
                     && filter.fromEventMs() < calendar.startMs(period + 1)) {
-                Review.Asked before = Objects.requireNonNullElse(stored.review(), new Review.Asked(0, period));
                 replace(new Stored(
-                        stored.key(),
-                        stored.rule(),
-                        stored.work(),
-                        new Review.Asked(before.times() + 1, Math.max(before.period(), period))));
+                        stored.key(), stored.rule(), stored.work(), Review.Asked.again(stored.review(), period)));
             }
         }
         return Done.DONE;

@@ -16,6 +16,8 @@ import clickledger.core.fraud.RuleTerms;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -249,7 +251,7 @@ class RuleLifeTest {
         control.ask(new RuleRequests.Retract(2, "ann"));
         Checkpoint later = control.checkpoint();
 
-        control.startFrom(ControlSnapshot.between(earlier, later, 1).orElseThrow());
+        control.startFrom(ControlSnapshot.between(earlier, later, shard.spec()).orElseThrow());
         assertThat(list(4, 3))
                 .map(rule -> rule.outcome().state())
                 .containsExactly(State.APPLYING, State.RETRACTING, State.WATCHING);
@@ -268,12 +270,40 @@ class RuleLifeTest {
         control.lead(false);
         askForReviews(() -> {});
 
-        control.startFrom(
-                ControlSnapshot.between(earlier, control.checkpoint(), 1).orElseThrow());
+        control.startFrom(ControlSnapshot.between(earlier, control.checkpoint(), shard.spec())
+                .orElseThrow());
+        moveTo(START_MS + 5 * DAY_MS);
         control.loop().run(2 * MINUTE_MS);
 
         assertThat(reviewSteps).isPositive();
         assertThat(shard.netClicks()).isZero();
+        assertThat(outcome(1).voidedClicks()).isEqualTo(3);
+    }
+
+    /** Shards are copied one after another, so a later one has voids of a burst whose other clicks an earlier one lacks. */
+    @Test
+    void aRestoredRuleWithdrawsTheVoidsOfABurstThatItsSnapshotLacks() {
+        create(limited(1, 2));
+        Checkpoint earlier = control.checkpoint();
+        click(1, START_MS, 3);
+        long timeMs = START_MS + MINUTE_MS;
+        click(1, timeMs, 1);
+        shard.store(new Verdict(
+                "rule-1-" + timeMs, "c3", Verdict.Action.VOID, null, timeMs, "rule:1", null, null, ClickRules.VERSION));
+        interception = request -> request instanceof AfterCheck<?> after
+                ? CompletableFuture.completedFuture(shard.call(after.request()))
+                : null;
+
+        control.startFrom(ControlSnapshot.between(earlier, control.checkpoint(), shard.spec())
+                .orElseThrow());
+        moveTo(timeMs + DAY_MS);
+        assertThat(shard.netClicks())
+                .as("while senders may still repeat the rest")
+                .isZero();
+        moveTo(timeMs + 3 * DAY_MS);
+        control.loop().run(2 * MINUTE_MS);
+
+        assertThat(shard.netClicks()).isOne();
         assertThat(outcome(1).voidedClicks()).isEqualTo(3);
     }
 

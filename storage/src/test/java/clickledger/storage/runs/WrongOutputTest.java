@@ -67,17 +67,20 @@ class WrongOutputTest {
         assertThat(invoice().lines()).hasSize(ADS);
     }
 
-    @Test
-    void anExceptionInAStatementHoldsOnlyTheClose() {
+    @ParameterizedTest
+    @ValueSource(strings = {"long overflow", "it is missing"})
+    void anExceptionInAStatementHoldsOnlyTheClose(String why) {
         plantInStatements(_ -> {
-            throw new ArithmeticException("long overflow");
+            throw why.equals("long overflow")
+                    ? new ArithmeticException(why)
+                    : new DamagedFileException("2027-01-04.statement", why);
         });
         faultsLeft = 1;
         sendClicks(shard.spec().calendar().cutMs(DAY));
         shard.replica().handle(new Sealing.ClosePeriod(DAY, 0));
         shard.loop().run(10_000);
 
-        assertThatThrownBy(() -> shard.call(new Sealing.ClosePeriod(DAY, 0))).hasMessageContaining("long overflow");
+        assertThatThrownBy(() -> shard.call(new Sealing.ClosePeriod(DAY, 0))).hasMessageContaining(why);
         sendClicks(shard.spec().calendar().cutMs(DAY) + 1);
         assertThat(dashboardClicks()).isEqualTo(2 * ADS);
 

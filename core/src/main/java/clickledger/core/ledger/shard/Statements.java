@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +58,8 @@ final class Statements {
     record Written(ClosedPeriod totals, Statement statement) {}
 
     /** It has either. */
-    private record Attempt(@Nullable Written written, Optional<String> fault) {}
+    /** @param isWrong whether a fault, if there is one, is in what was written */
+    private record Attempt(@Nullable Written written, Optional<String> fault, boolean isWrong) {}
 
     private record Closed(Chain chain, CompletableFuture<Written> written) {}
 
@@ -127,6 +130,7 @@ final class Statements {
     /** A wrong statement is never shown, and stops nothing but the seal. */
     private CompletableFuture<Written> writeUntilRight(Chain chain, @Nullable Written before, long pauseMs) {
         return runSet.read(context.loop()::background, view -> write(view, chain, before))
+                .exceptionally(Statements::lacksAFile)
                 .thenCompose(attempt -> {
                     fault = attempt.fault()
                             .map(why -> "the statement of " + BillingCalendar.name(chain.period()) + " in "
@@ -135,8 +139,10 @@ final class Statements {
                     if (fault == null) {
                         return CompletableFuture.completedFuture(Objects.requireNonNull(attempt.written()));
                     }
-                    context.mended(Derived.STATEMENT, fault);
-                    if (pauseMs > FIRST_PAUSE_MS) {
+                    if (attempt.isWrong()) {
+                        context.mended(Derived.STATEMENT, fault);
+                    }
+                    if (attempt.isWrong() && pauseMs > FIRST_PAUSE_MS) {
                         stopIfAnotherHas(chain.period());
                     }
                     CompletableFuture<Done> paused = new CompletableFuture<>();
@@ -144,6 +150,14 @@ final class Statements {
                     return paused.thenCompose(
                             _ -> writeUntilRight(chain, before, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
                 });
+    }
+
+    /** Its cold disk may be away on every replica, so a restart would not help. The host hears of the file by itself. */
+    private static Attempt lacksAFile(Throwable failure) {
+        if (Refusal.unwrap(failure) instanceof DamagedFileException damage) {
+            return new Attempt(null, Optional.of(String.valueOf(damage.getMessage())), false);
+        }
+        throw new CompletionException(Refusal.unwrap(failure));
     }
 
     /** Then the fault is this replica's alone. A stop passes on its lead, and repeated stops make it copy another's state. */
@@ -181,7 +195,8 @@ final class Statements {
             Statement statement = writer.finish();
             return new Attempt(
                     new Written(totals, statement),
-                    StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)));
+                    StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)),
+                    true);
         } catch (ArithmeticException
                 | IllegalArgumentException
                 | IllegalStateException
@@ -193,7 +208,7 @@ final class Statements {
     }
 
     private static Attempt faulty(String why) {
-        return new Attempt(null, Optional.of(why));
+        return new Attempt(null, Optional.of(why), true);
     }
 
     private static Iterator<Statement.Account> accountsOf(@Nullable Written written) {
