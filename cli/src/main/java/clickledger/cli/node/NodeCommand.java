@@ -43,9 +43,14 @@ public final class NodeCommand implements Callable<Integer> {
     /** Never returns, unless the node fails to start. */
     public static void run(NodeConfig config, Node.Environment environment) throws IOException, InterruptedException {
         SystemMessages.useEnglish();
-        Node node = Node.start(config, environment);
         LogStream log = new LogStream(System.err);
         System.setErr(new PrintStream(log, true, System.err.charset()));
+        Node node;
+        try {
+            node = Node.start(config, environment);
+        } finally {
+            log.drain();
+        }
         GivingWay.start();
         Runnable stop = () -> {
             node.close();

@@ -93,8 +93,8 @@ public final class HttpApi implements AutoCloseable {
 
     @Override
     public void close() {
-        tokens.close();
         server.close();
+        tokens.close();
     }
 
     private static List<Route> routeTable(NodeServices node, TokenCache tokens, List<Route> moreRoutes) {

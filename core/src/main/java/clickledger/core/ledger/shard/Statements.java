@@ -57,8 +57,11 @@ final class Statements {
 
     record Written(ClosedPeriod totals, Statement statement) {}
 
-    /** It has either. */
-    /** @param isWrong whether a fault, if there is one, is in what was written */
+    /**
+     * It has either.
+     *
+     * @param isWrong whether a fault, if there is one, is in what was written
+     */
     private record Attempt(@Nullable Written written, Optional<String> fault, boolean isWrong) {}
 
     private record Closed(Chain chain, CompletableFuture<Written> written) {}

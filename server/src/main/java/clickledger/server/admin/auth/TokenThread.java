@@ -6,25 +6,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A real node's threads for its token cache. */
 final class TokenThread implements TokenCache.Worker {
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("tokens").daemon().factory());
+    private static final long DISK_PATIENCE_S = 2;
+
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("tokens").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final ExecutorService disk = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("tokens-disk").daemon().factory());
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(task);
+        schedule(0, task);
     }
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-        if (!thread.isShutdown()) {
-            var _ = thread.schedule(task, delayMs, TimeUnit.MILLISECONDS);
-        }
+        var _ = thread.schedule(task, delayMs, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -44,6 +46,11 @@ final class TokenThread implements TokenCache.Worker {
         thread.shutdownNow();
         thread.close();
         disk.shutdownNow();
-        disk.close();
+        try {
+            // A disk that hangs must not keep the node from stopping.
+            var _ = disk.awaitTermination(DISK_PATIENCE_S, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

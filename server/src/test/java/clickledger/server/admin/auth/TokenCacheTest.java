@@ -2,6 +2,7 @@ package clickledger.server.admin.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
@@ -20,6 +21,7 @@ import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -34,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class TokenCacheTest {
@@ -120,6 +123,36 @@ class TokenCacheTest {
         leaderHas(token(null));
         cache.refresh().join();
         assertThat(cache.identify(SECRET)).isNotNull();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the admin token after a restart")
+    void aRestartGivesANodeThatIsCutOffNoNewHour() throws IOException {
+        passAnHourHearing(1);
+
+        restartInAMinority();
+
+        assertThat(catchThrowable(() -> cache.identify(FakeCluster.ADMIN)))
+                .as("the admin token after a restart")
+                .isInstanceOf(Problem.class);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aDiskThatHangsDoesNotHoldUpAStop() {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> disk = new CompletableFuture<>();
+        TokenThread worker = new TokenThread();
+        CompletableFuture<Done> write = worker.blocking(() -> {
+            begun.complete(null);
+            disk.join();
+        });
+        begun.join();
+
+        worker.close();
+
+        assertThat(write).isNotDone();
+        disk.complete(null);
     }
 
     @Test
