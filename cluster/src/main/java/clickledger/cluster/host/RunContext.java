@@ -141,6 +141,11 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
     }
 
     @Override
+    public boolean hasGivenUpOn(String file) {
+        return run.recovered.lost().stream().anyMatch(lost -> lost.file().name().equals(file));
+    }
+
+    @Override
     public int formatVersion() {
         return services.peers().directory().formatVersion();
     }

@@ -77,8 +77,7 @@ final class AttemptLookups {
             add(new Pending.Attempts(attempts, ids.probe(new AttemptRows(attempts.rows())), answer));
         } catch (RuntimeException failure) {
             // A spilled fingerprint table reads files. If one is damaged, a restart repairs it.
-            answer.completeExceptionally(Proposer.cannotLookUp(context));
-            loop.orStop(CompletableFuture.failedFuture(failure));
+            LookupFailures.refuse(context, failure, answer);
         }
     }
 
@@ -101,7 +100,7 @@ final class AttemptLookups {
         } else if (reads.size() == 1 && readsAreQuick) {
             reads.getFirst().run();
             readsAreQuick = loop.elapsedMs() - nowMs <= QUICK_MS;
-            ready.accept(request);
+            finish(request);
         } else if (waitingBytes >= (reads.size() == 1 ? MAX_WAITING_BYTES : MAX_WAITING_BYTES / 2)) {
             overloaded.accept(request);
         } else {
@@ -158,8 +157,19 @@ final class AttemptLookups {
         }
         beginReads();
         if (++one.made == one.reads.size()) {
-            ready.accept(leave(one));
+            finish(leave(one));
         }
+    }
+
+    /** Damage must show before the request joins an entry, all of whose requests it would fail. */
+    private void finish(Pending.Attempts request) {
+        try {
+            ids.finish(request.probe());
+        } catch (RuntimeException failure) {
+            LookupFailures.refuse(context, failure, request.answer());
+            return;
+        }
+        ready.accept(request);
     }
 
     private Pending.Attempts leave(Waiting one) {

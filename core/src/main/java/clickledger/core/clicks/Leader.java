@@ -209,8 +209,10 @@ final class Leader {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
-        CompletableFuture<VoidLookups.Search> begun =
-                current.thenCompose(_ -> voidLookups.begin(request.verdicts(), this::isRepeat));
+        CompletableFuture<VoidLookups.Search> begun = current.thenCompose(
+                _ -> voidLookups.begin(request.verdicts(), this::isRepeat).exceptionally(failure -> {
+                    throw LookupFailures.refusalFor(context, failure);
+                }));
         // While it waits for a search of the history, it gets no other request refused.
         verdictBacklog.add(bytes, begun);
         context.loop()

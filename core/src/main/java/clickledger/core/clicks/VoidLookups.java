@@ -47,7 +47,8 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches
     record Result(long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed) {}
 
     /**
-     * The quick part of the lookup. The future completes on the loop.
+     * The quick part of the lookup. The future completes on the loop, where the index reads what the reads ahead could
+     * not. So its failure is one of {@link LookupFailures}.
      *
      * @param isRepeat whether a void's key is held, so that its click makes no difference. The retry of a request whose
      *     search outlasted its sender's patience is then quick
@@ -60,14 +61,11 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches
                 .toList());
         CompletableFuture<Map<String, FiledClick>> read =
                 reads == null ? CompletableFuture.completedFuture(Map.of()) : loop.background(reads::get);
-        CompletableFuture<Search> search = read.thenApply(filed -> {
+        return read.thenApply(filed -> {
             Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
             begun.targets.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
             return begun;
         });
-        // The index reads on the loop what the reads ahead could not. If a file is damaged, a restart repairs it.
-        loop.orStop(search);
-        return search;
     }
 
     /** The rest, for a request of so many bytes. The future completes on the loop. */

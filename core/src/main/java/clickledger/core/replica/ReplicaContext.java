@@ -84,6 +84,11 @@ public interface ReplicaContext extends Mends {
     /** Shows the clock the attempts that this leader was offered, which may pull a lagging cluster time forward. */
     void offered(AttemptRows attempts);
 
+    /** Whether this replica has started without a sound copy of the file, so that stopping for it again would not help. */
+    default boolean hasGivenUpOn(String file) {
+        return false;
+    }
+
     /** Whether free disk has fallen to the reserve that is kept for sealing. */
     boolean diskLow();
 }

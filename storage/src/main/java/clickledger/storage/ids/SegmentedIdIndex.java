@@ -147,6 +147,11 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
+    public void finish(Probe probe) {
+        finder.finish((IdProbe) probe);
+    }
+
+    @Override
     public void appendAttempts(
             AttemptRows attempts, long stampMs, Repeats repeats, BiConsumer<AttemptColumns, int[]> parsed) {
         SegmentBuffer open = segments.open();

@@ -13,6 +13,7 @@ import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
@@ -264,6 +265,29 @@ class ClickLeaderTest {
         assertThatThrownBy(shard::settle).isInstanceOf(DamagedFileException.class);
         assertThat(Refusal.of(answer.exceptionNow()).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
         assertThat(shard.log).hasSize(entries);
+    }
+
+    @Test
+    void aFileThatIsDamagedEverywhereRefusesOnlyTheRequestsThatNeedIt() {
+        shard.store(coldClicks("a", 20_000));
+        shard.settle();
+        shard.restart();
+        shard.settle();
+        shard.files().list().stream().filter(name -> name.endsWith(".parquet")).forEach(name -> {
+            Arrays.fill(shard.files().bytes(name), (byte) 0);
+            shard.lost.add(new FileRef(name, 0, 0));
+        });
+
+        List<CompletableFuture<Stored>> needy = List.of(
+                shard.send(LoneShard.request(List.of(coldClicks("a", 10)))),
+                shard.send(new StoreVerdicts(List.of(voidOf("v1", "a7", null)))));
+        assertThat(shard.store(coldClicks("b", 10))).containsOnly(ACCEPTED);
+        assertThat(shard.store(voidOf("v1", "b7", null))).containsOnly(ACCEPTED);
+
+        assertThat(needy)
+                .allSatisfy(answer -> assertThatThrownBy(() -> shard.await(answer))
+                        .hasMessageContaining(".parquet is put back from a backup"));
+        assertThat(shard.status().counters().attempts()).isEqualTo(20_010);
     }
 
     @Test

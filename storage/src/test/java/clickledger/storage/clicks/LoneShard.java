@@ -257,6 +257,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     }
 
     @Override
+    public boolean hasGivenUpOn(String file) {
+        return lost.stream().anyMatch(gone -> gone.name().equals(file));
+    }
+
+    @Override
     public long clockLagMs() {
         return clockLagMs;
     }

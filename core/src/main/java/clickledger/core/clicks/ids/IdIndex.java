@@ -82,6 +82,9 @@ public interface IdIndex extends AutoCloseable {
     /** Does the part of a lookup that no later attempt can change. It reads no locator and no row. The array must not change. */
     Probe probe(AttemptRows attempts);
 
+    /** Makes the reads that a probe's tasks could not, and so throws the damage that its lookup would meet. */
+    void finish(Probe probe);
+
     /**
      * Stores the attempts in the open segment. It looks up nothing and reads no file.
      *
