@@ -171,6 +171,8 @@ final class ReplicaRun implements StateMachine {
     }
 
     void setCaughtUp() {
+        // First, so that no status calls it healthy without them.
+        services.incidents().unrepaired(shard, Incidents.Finder.REPLICA, overdueFiles());
         caughtUp = true;
         services.peers().announce();
     }

@@ -1,5 +1,7 @@
 package clickledger.core.clicks.archive;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
@@ -47,6 +49,10 @@ public final class Archive {
     private final CarriedFiles carried;
     private final DayCloser dayCloser;
     private final long listedAtStart;
+
+    /** Listed before this replica served, and not here then. Later ones are a moment late on a sound replica too. */
+    private final Queue<ArchivedSegment> owed = new ConcurrentLinkedQueue<>();
+
     private @Nullable Lister lister;
 
     public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
@@ -75,6 +81,10 @@ public final class Archive {
         for (ArchivedSegment segment : listing.segments()) {
             if (catalog.list(segment)) {
                 copies.settle(segment);
+                if (!copies.holdsListed(segment.number())
+                        && !context.shards().servingNodes(context.shard()).contains(context.node())) {
+                    owed.add(segment);
+                }
             }
         }
         digests.forgetBefore(catalog.listedCount());
@@ -94,7 +104,11 @@ public final class Archive {
 
     /** For any thread. */
     public List<String> overdueCarriedFiles() {
-        return carried.overdue();
+        owed.removeIf(segment -> copies.holdsListed(segment.number()));
+        return Stream.concat(
+                        carried.overdue().stream(),
+                        owed.stream().flatMap(segment -> segment.files().stream()).map(file -> file.ref().name()))
+                .toList();
     }
 
     public void leadershipChanged(boolean leading) {
