@@ -3,7 +3,9 @@ package clickledger.cluster.host;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.Refusal;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
@@ -15,8 +17,16 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     /** What a read counts for at least, so that many small files are paced too. */
     static final int SMALLEST_READ_BYTES = 64 << 10;
 
-    /** It fails if the pace does, or on an error that may pass. */
+    /** It fails if the pace does, or on an error that may pass. A copy can take the place of a file that may not be opened. */
     CompletableFuture<Boolean> isIntact(FileRef file) {
+        return readThrough(file)
+                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof AccessDeniedException
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The same, but it fails for such a file too. */
+    CompletableFuture<Boolean> readThrough(FileRef file) {
         Reading reading = new Reading(file);
         return Steps.repeat(
                         () -> !reading.ended,

@@ -117,10 +117,10 @@ final class ReplicaScrub {
 
     private CompletableFuture<?> check(NamedFile named, Pacer.Pace at, boolean mayStop) {
         return new FileCheck(loop, folder, at)
-                .isIntact(named.file())
+                .readThrough(named.file())
                 .thenCompose(intact -> intact ? forget(named) : repair(named, mayStop))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof AccessDeniedException
-                        // A copy takes its place, but a restart would not get past it.
+                        // A copy takes its place, and a restart could do no more.
                         ? repair(named, false)
                         : CompletableFuture.failedFuture(failure));
     }

@@ -163,6 +163,16 @@ class ReplicaScrubTest {
     }
 
     @Test
+    void aStartTakesAFileThatCannotBeOpenedForDamagedAndSoFetchesIt() {
+        forbidden.add("a-new-run");
+
+        CompletableFuture<Boolean> intact = new FileCheck(loop, folder, _ -> Steps.done()).isIntact(listed.getFirst());
+        loop.runFor(1000);
+
+        assertThat(intact).isCompletedWithValue(false);
+    }
+
+    @Test
     void aFileThatCannotBeOpenedIsReportedEndsNoPassAndIsReplacedOnceAReplicaHasIt() {
         SimulatedDisk away = peer;
         peer = null;

@@ -1,7 +1,5 @@
 package clickledger.core.clicks.archive;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
@@ -10,8 +8,10 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -107,7 +107,9 @@ public final class Archive {
         owed.removeIf(segment -> copies.holdsListed(segment.number()));
         return Stream.concat(
                         carried.overdue().stream(),
-                        owed.stream().flatMap(segment -> segment.files().stream()).map(file -> file.ref().name()))
+                        owed.stream()
+                                .flatMap(segment -> segment.files().stream())
+                                .map(file -> file.ref().name()))
                 .toList();
     }
 
