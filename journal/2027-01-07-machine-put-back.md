@@ -21,7 +21,20 @@ A replica that has committed what the leader lacks takes the leader's state.
 **Cost.** A follower whose entries are replaced first writes their rows to a file. A write that was answered `unknown` is now stored more often, perhaps hours later.
 Catching up by files reads the log once, and the archive's segments at the same positions. Terms no longer count elections. Nothing is on a click's path.
 
+**Prevention was tried, and left out.** A member that had had no leader since its start stood for election only once all voters had vouched for it, or after a wait.
+These are the simulated seconds until two nodes of three are ready, as medians of nine seeds:
+
+| wait | all start | all stop, and one stays dead | one is dead, and the follower restarts |
+|---|---|---|---|
+| none | 0.4 | 0.5 | 0.4 |
+| 10 s | 0.5 | 10.4 | 0.5 |
+| 90 s | 0.5 | 90.5 | 0.5 |
+
+The second column is a sound majority, which must resume. What its two nodes see is, byte for byte, what they see if one was put back and the third holds more.
+So any rule that lets the first serve lets the second serve as soon. A wait helps only if the witness returns within it, and costs its whole length after each power cut that kills a node.
+Syncing the peers' marks at each commit was not tried: it takes a second sync, helps only if that peer is in reach, and the rescue needs no mark.
+
 **What stays** is listed in the manual. A click that is over 24 h old when it returns is archived and reported, but not billed. Past the horizon the rules can't tell it
 from a retry, and a row has no field for a first stamp. If the day is cut first, the clicks are on the next invoice. The script for K72 doesn't wait for node 1, and reads only the first day.
 
-**Tests.** `LostMachinesTest` has both invoices on real processes. `ForkTest` draws the segment's size, checkpoints, cuts and crashes; its `alsoIfTheWitnessIsAwayForOverADay` is expected to fail.
+**Tests.** `LostMachinesTest` has both invoices on real processes. `ForkTest` draws the segment's size, checkpoints, cuts and crashes, and fails in 19 of 20 schedules without the rescue. Its `alsoIfTheWitnessIsAwayForOverADay` is expected to fail.
