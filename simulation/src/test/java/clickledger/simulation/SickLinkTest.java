@@ -6,6 +6,7 @@ import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -86,6 +87,27 @@ class SickLinkTest {
 
         scheduler.runFor(5000);
         assertThat(world.nodes()).allMatch(Node::ready);
+    }
+
+    @Test
+    void aReplicaWhoseLoopSticksBeforeItServesKeepsNoLead() {
+        Node starting = others.getFirst();
+        Member replica = world.group(SHARD).on(starting.id());
+        writeFor(4000, SHARD);
+        starting.crash();
+        writeFor(1000, SHARD);
+        starting.setLateApplying(1);
+        starting.start();
+        scheduler.runFor(500);
+        assertThat(replica.serving()).isFalse();
+        starting.stickLoop(SHARD, 60_000);
+        scheduler.runFor(1000);
+        world.group(SHARD).passLeadTo(replica);
+        scheduler.runFor(3000);
+
+        CompletableFuture<?> write = world.outside().callLeader(SHARD, new NumberList.Add(added++, 0), 1000);
+        scheduler.runFor(1000);
+        assertThat(write).isCompleted();
     }
 
     private Node leaderOf(ShardId shard) {

@@ -172,7 +172,7 @@ final class MemberWatch {
 
     /** Gives for how long the disk or the replica has stood still. */
     private long checkStalls(@Nullable ReplicaRun run) {
-        if (run != null && run.isServing()) {
+        if (run != null && run.isOpen()) {
             tasks.look(run.loop.tasksEnded(), run.loop.tasksBegun());
         } else {
             tasks.look(0, 0);
