@@ -12,7 +12,10 @@ renamed in its folder, with the mark's checksum and only entries after it, cuts 
 I thought of finding the old file by its content alone. That could cut a user's copy, or another feed's file.
 
 A kill within a file's very first page, followed by `copytruncate`, looked just like a kill before anything was written, and I first thought that nothing could tell them apart. Now a file's first
-byte is stored alone, and the mark says so before the rest follows. An empty file under such a mark was emptied. A copy from before that holds one `{` and no entry.
+byte is stored alone, and the mark says so before the rest follows. An empty file under such a mark was emptied.
+
+**Left.** A copy that is taken after a kill between that byte and its mark holds a lone `{`, as the independent check of the fixes showed. A file and its mark can't change in one step. Marking first would
+stop `feed` after any kill in that moment, with no rotation at all. `aCopyThatIsTakenAfterACrashAtTheFirstByteHoldsNoPieceOfAnEntry` is expected to fail.
 
 **Cost.** One more synced write of the mark for each page that has entries.
 

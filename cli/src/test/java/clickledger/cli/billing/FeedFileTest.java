@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +116,28 @@ class FeedFileTest {
         Files.write(fresh, new byte[0]);
 
         assertThatThrownBy(() -> FeedFile.open(fresh).close()).hasMessageContaining("first 0 bytes");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the copy and the new file together")
+    void aCopyThatIsTakenAfterACrashAtTheFirstByteHoldsNoPieceOfAnEntry(@TempDir Path folder) throws IOException {
+        Path fresh = folder.resolve("entries");
+        try (FeedFile feed = FeedFile.open(fresh)) {
+            crashAfterWriting(feed, "1");
+        }
+        // As it was before the mark told of that byte.
+        String copy = Files.readString(fresh).substring(0, 1);
+        Path mark = folder.resolve("entries.cursor");
+        Files.writeString(mark, Files.readString(mark).replace("\"begun\":true", "\"begun\":false"));
+        Files.write(fresh, new byte[0]);
+
+        try (FeedFile feed = FeedFile.open(fresh)) {
+            feed.append(page("1"));
+        }
+
+        assertThat(copy + Files.readString(fresh))
+                .as("the copy and the new file together")
+                .isEqualTo(line("1"));
     }
 
     /** A page with no cursor fails between its entries and its mark. */
