@@ -1,0 +1,33 @@
+# Real nodes with sick disks and links, and at saturation
+
+All on one machine that other work kept at about twice its cores, so times are rough.
+
+## Histories
+
+An independent recorder, written by a model, sent clicks, voids, rules and changes of tokens, and read dashboards by minute, hour and day, top ads, stories and invoices. Each run was 60 to 70 s, in which a manual clock passed four to six cuts.
+
+| nodes | faults | what hung or was slow |
+|---|---|---|
+| 3, 4 and 5 | 12, 14 and 14 | Reads, writes or both of the data folder; a connection on one lane, all data lanes to or from a node, or one direction |
+| 4 | 11 | The configuration folder |
+| 3 | 11 | The cold folder |
+| 7 | 5 | Kills, a data folder and one direction |
+
+No node died, every day sealed, and each of 8,678 writes ended within 4.8 s. No rule was broken, once the checker knew two changes since it was written: the publishes of one step share a watermark and show together, and a burst is counted over its whole minute.
+Backups, zones and torn blocks were not among them.
+
+## Saturation (H6)
+
+Three nodes with 2 cores each were offered 400,000 attempts a second across a cut, twice. The day sealed under that load about 25 s after its cut, and no recount moved.
+
+Leads changed 46 times in 170 s, and 13 times in 120 s. Three changes were for a stalled disk, and none for another rule on sick nodes. The others logged no reason: elections after late heartbeats, and the evening-out that follows. In the second run half came within 3 s,
+while a build shared the cores; no collection stopped a node for more than 0.31 s. A run with the cores to itself, and a recount of many minutes, are still missing.
+
+## Gaps (O3)
+
+At a light load, a click leader's kill or isolation stopped confirmations for 0.3 to 0.5 s, on three nodes and on five. The gaps of over 2 s on separate machines were not tried again at their load.
+
+## Left as they are
+
+- **Background threads that give way (H11).** The longest wait for threads to stop for a collection was 0.24 s in the run above, where they hardly give way. The stall of 3 s was not provoked.
+- **Senders wait in the sockets (H15).** Not tried. The generator's p99 rose to 39 s above, but that includes its own queue and retries.
