@@ -21,9 +21,13 @@ Ledger merges and statements have checks of their own, so they need no second re
 **Cost.** A merge of verdict runs takes twice the CPU. Each checkpoint takes a few small messages, and is stored a round trip later. A replica that runs alone keeps up to 10 minutes more log, and replays that after a crash. A sound replica replays once when its only peer errs.
 No format changes, and a node of the release before answers the same questions.
 
-**What is left.** A replica that has run alone for 10 minutes, or for 3 s while a backup, a copy or a full disk waits, stores its checkpoint unconfirmed. Never storing it would fill the disk and stop catch-up.
+**What is left.** A replica that has run alone for 10 minutes, or for 20 s while a backup, a copy or a full disk waits, stores its checkpoint unconfirmed. Never storing it would fill the disk and stop catch-up.
 
-**Wrong guess.** At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.
+**Wrong guesses.** A wanted checkpoint first waited only 3 s, and one run in 3,600 copied a wrong one during a short cut. In another, the next checkpoint made a wrong claim anew before anybody had objected, and the wrong checkpoint passed; such a one is now skipped.
+At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.
 
 **Tests.** `SpreadingStateTest` was the expected failure, and passes. It has gained disputes between two replicas, and three that are outvoted at once. `WrongStateTest` audits the mends amid faults again,
 and asks there too that the mend is told, unless the replica started again first. Its wrong checkpoints restart their node once they are stored. In `OutvotedStateTest` the wrong claim now survives the replay, so that the replica must copy.
+
+**Runs.** With the first form of the fix, 3 of the 3,600 runs failed under the stricter audit, and in none did a day stay unsealed. Two are the wrong guesses above. In the third the simulation waited for a damaged file to regain the bytes of a rejected one.
+The 3,600 were not run again after those three changes.

@@ -344,11 +344,22 @@ final class DiskFaults {
             unsound.put(
                     node,
                     () -> archive.entrySet().stream()
-                                    .allMatch(file -> node.holdsOrLacks(file.getKey(), file.getValue()))
+                                    .allMatch(file -> node.holdsOrLacks(file.getKey(), file.getValue())
+                                            || isCheckpointed(node, file.getKey()))
                             && world.groups().stream()
                                     .map(group -> group.on(node.id()).disk())
                                     .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
         });
+    }
+
+    /** Such a file must match its checkpoint. The bytes from before the damage may be those of a rejected file of that name. */
+    private boolean isCheckpointed(Node node, String path) {
+        return world.groups().stream()
+                .map(group -> group.on(node.id()))
+                .filter(replica -> replica.disk().isWhole())
+                .anyMatch(replica -> replica.disk()
+                        .checkpointedFiles()
+                        .anyMatch(file -> path.equals(replica.shard() + "/files/" + file.name())));
     }
 
     /** A full disk loses nothing, so it may hit any number of nodes. */

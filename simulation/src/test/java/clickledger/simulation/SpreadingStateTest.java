@@ -1,7 +1,10 @@
 package clickledger.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.SavedShard;
+import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
@@ -12,7 +15,9 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,6 +91,47 @@ class SpreadingStateTest {
                 .isNotEmpty()
                 .allMatch(mend -> mend.lastDetail().endsWith("differs from a majority's, so it replayed its log"));
         schedule.audit(schedule.sealAll());
+    }
+
+    @Test
+    void aWrongCheckpointIsNotStoredThoughTheNextMakesItsClaimAnew() {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        List<Checkpoint> wrong = new ArrayList<>();
+        Schedule schedule = new Schedule(
+                SEED,
+                Setup.small(16, false, 200),
+                real -> (context, checkpoint) -> real.open(
+                        Interposer.wrap(ReplicaContext.class, context, "save", (argument, save) -> {
+                            Checkpoint right = (Checkpoint) argument;
+                            if (!context.shard().equals(ShardId.click(0)) || !trigger.fires(context)) {
+                                return save.apply(right);
+                            }
+                            wrong.add(withWrongListing(right));
+                            // The second comes at once, at an entry of which the others know nothing.
+                            return context.save(wrong.getFirst())
+                                    .thenCompose(_ -> context.save(
+                                            new Checkpoint(right.index() - 1, right.state(), right.files())));
+                        }),
+                        checkpoint));
+        send(schedule);
+        trigger.arm(schedule.world());
+        schedule.clickAds(16);
+        schedule.world().scheduler().runFor(3000);
+
+        assertThat(trigger.victim().disk().checkpoint().state())
+                .isNotEqualTo(wrong.getFirst().state());
+    }
+
+    private static Checkpoint withWrongListing(Checkpoint right) {
+        String hash = Wire.decode(right.state(), SavedShard.class)
+                .archive()
+                .listed()
+                .getLast()
+                .attempts()
+                .sha256();
+        byte[] state = right.state().clone();
+        state[new String(state, ISO_8859_1).indexOf(hash)] ^= 1;
+        return new Checkpoint(right.index(), state, right.files());
     }
 
     private void assertMended(boolean soundIsAway) {

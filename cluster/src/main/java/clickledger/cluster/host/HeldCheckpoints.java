@@ -20,8 +20,8 @@ final class HeldCheckpoints {
     /** A replica that runs alone must not let its log and its next start grow without end. */
     private static final long PATIENCE_MS = 600_000;
 
-    /** While a backup, a copy or a full disk waits. */
-    private static final long SHORT_PATIENCE_MS = 3000;
+    /** While a backup, a copy or a full disk waits. It outlasts a restart of the other replica, or a short cut. */
+    private static final long SHORT_PATIENCE_MS = 20_000;
 
     private static final int MAX_HELD = 16;
 
@@ -86,9 +86,9 @@ final class HeldCheckpoints {
         if (run.ending.isDone() || run.witness.awaitsReplay()) {
             return Steps.done();
         }
-        boolean overdue = isOverdue();
         return held.reversed().stream()
-                .filter(each -> overdue || run.witness.vouchesFor(each.claims()))
+                .filter(each -> isOverdue(each) || run.witness.vouchesFor(each.claims()))
+                .filter(each -> !run.witness.hasRevoked(each.claims()))
                 .findFirst()
                 .map(due -> store(due).thenCompose(_ -> storeNewestDue()))
                 .orElseGet(Steps::done);

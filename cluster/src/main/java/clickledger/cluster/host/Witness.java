@@ -126,6 +126,11 @@ final class Witness {
                 || claims.stream().noneMatch(claim -> claim.isOfState() && unconfirmed.containsKey(claim));
     }
 
+    /** Whether this run has since made one of them otherwise. Only the later one is compared. */
+    boolean hasRevoked(List<Claim> claims) {
+        return claims.stream().anyMatch(claim -> !claim.equals(made.getOrDefault(claim.name(), claim)));
+    }
+
     /** Whether a dispute is open that a replay may settle, so that the stored checkpoint must stay. */
     boolean awaitsReplay() {
         return !disputed.isEmpty()
