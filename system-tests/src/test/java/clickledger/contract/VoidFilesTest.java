@@ -39,6 +39,8 @@ class VoidFilesTest {
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");
+        storeAt(FIRST, 114, "weekly");
+        run("void", file("weekly.csv", "click_id", "weekly")).succeeded();
         run("void", file("daily.csv", "click_id", "daily")).succeeded();
         storeAt(FIRST, 16, "listed");
         run("void", file("list.csv", "click_id", "listed")).succeeded();
@@ -54,6 +56,7 @@ class VoidFilesTest {
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 15, "daily");
+        storeAt(NOW, 115, "weekly");
         storeAt(NOW, 16, "listed", "once");
     }
 
@@ -126,6 +129,15 @@ class VoidFilesTest {
         run("void", "--verdict-id=wednesday", file).succeeded();
         assertThat(clicksOf(16)).isZero();
         run("void", file).succeeded();
+    }
+
+    @Test
+    void aRetractionWithNoTimeLeavesWhatTheFileGaveALaterClickWithItsId() throws IOException {
+        run("void", file("weekly.csv", "click_id,event_time", "weekly," + NOW)).succeeded();
+
+        run("void", "--retract", file("weekly.csv", "click_id", "weekly")).succeeded();
+
+        assertThat(List.of(clicksOf(114), clicksOf(115))).containsExactly(1L, 0L);
     }
 
     @Test

@@ -28,7 +28,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
 
     /** The ids of those that are not retracted. It blocks. */
     List<String> of(Verdict row) {
-        JsonNode story = story(row.clickId(), row.eventTime());
+        JsonNode story = storyOfClickOf(row);
         if (isAnothers(story, row)) {
             return List.of();
         }
@@ -48,6 +48,22 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                 .map(FormerVoids::idOf)
                 .distinct()
                 .toList();
+    }
+
+    /** A row that has given a void means that void's click, whichever its id and time would name now. */
+    private JsonNode storyOfClickOf(Verdict row) {
+        JsonNode story = story(row.clickId(), row.eventTime());
+        JsonNode own = story.path("verdicts")
+                .valueStream()
+                .filter(verdict -> isVoid(verdict) && idOf(verdict).equals(row.verdictId()))
+                .findFirst()
+                .orElse(null);
+        if (own == null || isOnClickOf(story, own)) {
+            return story;
+        }
+        return own.hasNonNull("click_event_time")
+                ? story(row.clickId(), Instant.parse(own.get("click_event_time").asString()))
+                : MissingNode.getInstance();
     }
 
     /** Whether a row with no time repeats the void of an earlier click, and so leaves the id's latest billed. It blocks. */
