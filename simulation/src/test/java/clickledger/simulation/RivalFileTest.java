@@ -21,6 +21,7 @@ class RivalFileTest {
 
     private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
     private final Set<FileRef> fetched = new HashSet<>();
+    private boolean allMayFetch;
 
     @Test
     void aWrongFileReplacesNoSoundOneAndItsWriterTellsOfIt() {
@@ -46,16 +47,22 @@ class RivalFileTest {
         assertThat(trigger.victim().node().report().mends())
                 .map(HostReport.Mended::kind)
                 .contains(Derived.ARCHIVE_FILE.label());
+        allMayFetch = true;
         schedule.auditEnd(schedule.sealAll());
     }
 
     private ReplicaContext fetchingOnceStruck(ReplicaContext context) {
         return Interposer.around(ReplicaContext.class, context, (method, arguments, call) -> {
             if (method.equals("fetch")) {
-                if (trigger.victim() == null) {
+                if (trigger.victim() != null) {
+                    fetched.add((FileRef) arguments[1]);
+                }
+                // The segment can't be listed without the victim, so that must meet a sound file of its own file's
+                // name.
+                if (!allMayFetch
+                        && (trigger.victim() == null || trigger.victim().node().id() != context.node())) {
                     return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no copying"));
                 }
-                fetched.add((FileRef) arguments[1]);
             }
             return call.get();
         });
