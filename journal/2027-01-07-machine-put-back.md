@@ -18,6 +18,9 @@ A replica that has committed what the leader lacks takes the leader's state.
 - *Set the whole replica aside.* The machine that was put back has given up its vote by then, so the shard needs this one's.
 - *The later history wins in every shard.* In 5 of 400 schedules a ledger shard was left behind its click shard, and no day sealed again. In those that were traced, a leader had gone on in its old term. The click shard now sends empty batches, and the recount fills them.
 
+**Two bugs of the fix.** A log that grew past the copied checkpoint during one disk read was taken for a fork, and its rows were stored again as duplicates (`SimulationTest`, seed 407).
+And the uncommitted last entry of a 0.2.0 log was stored after the upgrade (`FixtureTest`); such an entry is now dropped, as before.
+
 **Cost.** A follower whose entries are replaced first writes their rows to a file. A write that was answered `unknown` is now stored more often, perhaps hours later.
 Catching up by files reads the log once, and the archive's segments at the same positions. Terms no longer count elections. Nothing is on a click's path.
 
@@ -36,5 +39,6 @@ Syncing the peers' marks at each commit was not tried: it takes a second sync, h
 
 **What stays** is listed in the manual. A click that is over 24 h old when it returns is archived and reported, but not billed. Past the horizon the rules can't tell it
 from a retry, and a row has no field for a first stamp. If the day is cut first, the clicks are on the next invoice. The script for K72 doesn't wait for node 1, and reads only the first day.
+In 1 of 120 later schedules of `ForkTest` (seed 460) a day never sealed, since a ledger shard had not closed the day before. It was not traced, and looks like a ledger shard and the control shard on different sides of a seal.
 
 **Tests.** `LostMachinesTest` has both invoices on real processes. `ForkTest` draws the segment's size, checkpoints, cuts and crashes, and fails in 19 of 20 schedules without the rescue. Its `alsoIfTheWitnessIsAwayForOverADay` is expected to fail.

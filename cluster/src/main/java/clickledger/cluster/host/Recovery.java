@@ -587,12 +587,13 @@ final class Recovery {
 
         /** A log that leads up to the next checkpoint shows that both have one history. */
         private CompletableFuture<Done> rescueWhatIsNotIn(@Nullable StoredCheckpoint next) {
-            if (joined == null
-                    && next != null
-                    && member.log().has(next.index(), next.base().term())) {
-                return Steps.done();
-            }
             return loop.blocking(folder::beforeCopy).thenCompose(before -> {
+                // In the turn that takes the entries, since the log may grow past the checkpoint meanwhile.
+                if (joined == null
+                        && next != null
+                        && member.log().has(next.index(), next.base().term())) {
+                    return Steps.done();
+                }
                 List<LogPayload> entries =
                         member.commandsFrom(before.map(StoredCheckpoint::index).orElse(-1L) + 1);
                 return rescue.keep(

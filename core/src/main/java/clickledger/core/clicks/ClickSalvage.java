@@ -89,7 +89,8 @@ final class ClickSalvage {
         }
         flush();
         committed = false;
-        if (last != null) {
+        // The upgrade from 0.2.0 keeps nothing that is not known to have been committed.
+        if (last != null && !last.writes().boundaries().inferred()) {
             add(last);
         }
         flush();
