@@ -51,6 +51,8 @@ public final class ControlReplica implements Replica {
     private long appliedIndex;
     private long savedIndex;
     private long askedIndex;
+    private long plannedForMs = Long.MIN_VALUE;
+    private boolean leading;
     private boolean saving;
     private boolean checkpointPlanned;
 
@@ -116,7 +118,7 @@ public final class ControlReplica implements Replica {
         appliedIndex = index;
         if (entry.concern().equals(NO_CONCERN)) {
             askedIndex = index;
-            context.loop().execute(this::checkpoint);
+            checkpoint();
         }
         planCheckpoint();
         return result;
@@ -124,6 +126,7 @@ public final class ControlReplica implements Replica {
 
     @Override
     public void leadershipChanged(boolean leading) {
+        this.leading = leading;
         concerns.values().forEach(concern -> concern.leadershipChanged(leading));
     }
 
@@ -177,9 +180,17 @@ public final class ControlReplica implements Replica {
     private void planCheckpoint() {
         if (!checkpointPlanned) {
             checkpointPlanned = true;
+            boolean keepsChanging = context.loop().elapsedMs() < plannedForMs + CHECKPOINT_DELAY_MS;
+            long firstIndex = appliedIndex;
+            plannedForMs = context.loop().elapsedMs() + CHECKPOINT_DELAY_MS;
             context.loop().schedule(CHECKPOINT_DELAY_MS, () -> {
                 checkpointPlanned = false;
-                checkpoint();
+                // While entries keep coming the timers meet different ones, and only equal checkpoints are stored.
+                if (leading && keepsChanging && appliedIndex > firstIndex) {
+                    Futures.mayBeRefused(context.log(new Entry(NO_CONCERN, Done.DONE)));
+                } else {
+                    checkpoint();
+                }
             });
         }
     }

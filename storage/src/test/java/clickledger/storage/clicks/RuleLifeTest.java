@@ -109,6 +109,8 @@ class RuleLifeTest {
         }
         moveTo(START_MS + 2 * DAY_MS);
         assertThat(list(11, 10)).allMatch(rule -> rule.outcome().state() == State.DONE);
+        // A shard that keeps changing also logs its checkpoints.
+        control.loop().run(MINUTE_MS);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         interception = request -> {
             if (!(request instanceof AfterCheck<?> after)) {

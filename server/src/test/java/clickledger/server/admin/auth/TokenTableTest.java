@@ -166,6 +166,22 @@ class TokenTableTest {
         assertThat(control.checkpoint().files()).isEmpty();
     }
 
+    /** Each replica's own timer meets another entry, and a checkpoint is stored only once a majority has made it. */
+    @Test
+    void whileChangesKeepComingTheLeaderLogsWhereToTakeACheckpoint() {
+        control.loop().run(0);
+        for (long id = 1; id <= 30; id++) {
+            control.ask(new Create("advertiser-" + id, Role.ADVERTISER, id, id + "'s", "admin"));
+            control.loop().run(1000);
+        }
+        control.loop().run(60_000);
+        long entries = control.entries();
+        control.loop().run(60_000);
+
+        assertThat(entries).isBetween(31L, 34L);
+        assertThat(control.entries()).isEqualTo(entries);
+    }
+
     private void createForAdvertisers(int count) {
         for (long id = 1; id <= count; id++) {
             control.ask(new Create("advertiser-" + id, Role.ADVERTISER, id, id + "'s", "admin"));
