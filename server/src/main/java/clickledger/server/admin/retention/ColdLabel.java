@@ -9,6 +9,8 @@ import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -69,7 +71,7 @@ public final class ColdLabel {
         boolean isLabel = known != null && String.valueOf(known.getFileName()).startsWith(PREFIX);
         if (known != null && (!isLabel || coldDir.equals(known.getParent()))) {
             if (ColdCalls.call(() -> Files.isDirectory(known))) {
-                if (isLabel) {
+                if (isLabel && known.toString().endsWith(ColdCalls.call(this::folderKey))) {
                     return;
                 }
             } else if (!ColdCalls.call(() -> Files.isDirectory(coldDir))) {
@@ -78,20 +80,27 @@ public final class ColdLabel {
                 throw new AbsentException(known, known);
             }
         }
-        Path label = coldDir.resolve(nextName);
-        ColdCalls.call(() -> {
-            Durable.createDirectories(label);
-            return label;
+        Path label = ColdCalls.call(() -> {
+            Durable.createDirectories(coldDir);
+            Path made = coldDir.resolve(nextName + folderKey());
+            Durable.createDirectories(made);
+            return made;
         });
         Durable.replace(note, label.toString().getBytes(UTF_8));
         sign = label;
         nextName = PREFIX + UUID.randomUUID();
     }
 
+    /** Differs for a copy of the folder. That gets a label of its own, or the original could pass for it. */
+    private String folderKey() throws IOException {
+        Object key = Files.readAttributes(coldDir, BasicFileAttributes.class).fileKey();
+        return "-" + HexFormat.of().toHexDigits(String.valueOf(key).hashCode());
+    }
+
     /** What a failed attempt to label it has left doesn't count. */
     private boolean isEmpty() throws IOException {
         try (Stream<Path> entries = Files.list(coldDir)) {
-            return entries.allMatch(entry -> entry.endsWith(nextName));
+            return entries.allMatch(entry -> String.valueOf(entry.getFileName()).startsWith(nextName));
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -208,6 +209,24 @@ class ColdMoverTest {
 
         mount();
         assertThat(mover.move(CLICKS, 1)).isEqualTo(2);
+    }
+
+    @Test
+    void aLabelThatWasCopiedOntoADiskDoesNotVouchForTheMountPoint() throws Exception {
+        Path cold = Files.createDirectory(data.resolve("cold"));
+        started().checkDisk();
+        Path beneath = Files.move(cold, data.resolve("beneath"));
+        try (Stream<Path> folders = Files.walk(beneath)) {
+            for (Path folder : folders.toList()) {
+                Files.createDirectory(cold.resolve(beneath.relativize(folder)));
+            }
+        }
+        started().checkDisk();
+
+        Files.move(cold, data.resolve("unmounted"));
+        Files.move(beneath, cold);
+
+        assertThatIOException().isThrownBy(started()::checkDisk);
     }
 
     @Test
