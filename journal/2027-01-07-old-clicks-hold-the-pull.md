@@ -1,4 +1,4 @@
-# A steady share of old clicks held the cluster time back for good
+# A steady share of old clicks holds the cluster time back for good (open)
 
 **Found by** the independent check of the fixes, made by a model, as a suspicion. A test confirmed it.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The pull waits for [a sender that works through its backlog](2027-01-07-backlog-lost-to-the-pull.md), and took any old clicks for one.
 
-**Fix.** A backlog catches up. If the time has gained less than a minute in 15, short of its goal, the old clicks no longer hold it.
+**A fix that was undone.** If the time had gained less than a minute in 15, the old clicks no longer held it. The independent check of that fix, made by a model, sent a backlog with a rush that could be sent no faster
+than it had come. After 17 minutes the time leapt, and 2,597 clicks were lost to `too_old`. That is worse than a hold, which an operator ends with `clock --confirm`. The two kinds of traffic look alike for as long as the rush lasts.
 
-**What lost.** Watching whether the old clicks themselves advance. Their sample jitters by minutes, while the cluster time only rises.
+Watching whether the old clicks themselves advance lost too: their sample jitters by minutes.
 
-**Cost.** A sender that is a day behind, and gains less than a minute in 15, is passed. Its clicks get `too_old`, as they would have with no outage.
-
-**Test.** `PullTest.aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood`.
+**Test.** `PullTest.aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood`, expected to fail.

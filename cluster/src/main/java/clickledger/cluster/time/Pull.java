@@ -28,9 +28,6 @@ final class Pull {
     /** The same for a few clicks, whose only proof is that no others come. */
     private static final long LONGEST_SILENCE_MS = 15 * 60_000;
 
-    /** Old clicks that let the time gain less than a minute in so long are no backlog, which would catch up. */
-    private static final long LONGEST_HOLD_MS = 15 * 60_000;
-
     private static final long NONE = Long.MIN_VALUE;
 
     private final boolean local;
@@ -47,9 +44,6 @@ final class Pull {
     private boolean offered;
     private long onlyEarlySinceMs = NONE;
     private long oldestEarlyOffsetMs;
-    private long gainedOffsetMs = NONE;
-    private long gainedAtMs;
-    private boolean heldTooLong;
 
     /** @param local whether any one click sets the goal */
     Pull(boolean local) {
@@ -72,7 +66,7 @@ final class Pull {
                 goalOffsetMs = Math.max(goalOffsetMs, timeMs - elapsedMs);
             }
         }
-        if (oldestValidMs < nowMs && !heldTooLong) {
+        if (oldestValidMs < nowMs) {
             keptValid.add(oldestValidMs, elapsedMs);
         }
     }
@@ -84,9 +78,8 @@ final class Pull {
             return;
         }
         offered = false;
-        recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs).stream()
-                .filter(_ -> !heldTooLong)
-                .forEach(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
+        recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs)
+                .ifPresent(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
         tenthOffsetMs = recent.reachedByATenth().orElse(offsetMs);
         tenths.add(tenthOffsetMs, elapsedMs);
         tenths.stream()
@@ -105,11 +98,6 @@ final class Pull {
         keptValid.add(elapsedMs + offsetMs, elapsedMs);
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
         long nextMs = Math.max(offsetMs, Math.min(goalMs, keptValid.lowest() + MAX_STEP_MS - elapsedMs));
-        if (nextMs >= goalMs || nextMs >= gainedOffsetMs + STEP_EVERY_MS) {
-            gainedOffsetMs = nextMs;
-            gainedAtMs = elapsedMs;
-        }
-        heldTooLong = elapsedMs - gainedAtMs > LONGEST_HOLD_MS;
         if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS && tenthOffsetMs <= nextMs + MAX_AHEAD_MS) {
             // The clicks that still wait were less than a tenth, and now count anew.
             clear();
@@ -126,8 +114,6 @@ final class Pull {
         goalOffsetMs = NONE;
         longestWaitMs = LONGEST_WAIT_MS;
         offered = false;
-        gainedOffsetMs = NONE;
-        heldTooLong = false;
         onlyEarlySinceMs = NONE;
     }
 

@@ -6,6 +6,7 @@ import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FormatException;
+import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -32,6 +33,8 @@ final class ClickSalvage {
     /** Keeps a lot well within a request's bytes. */
     private static final int LOT_ROWS = 4000;
 
+    private static final int LOT_VERDICT_BYTES = 4 << 20;
+
     private final ArchiveFormat format;
     private final Salvage.@Nullable State next;
     private final ArchiveState nextArchive;
@@ -45,6 +48,7 @@ final class ClickSalvage {
     /** A hash of each row of one of those, from {@link #hashesFrom} on. */
     private int[] hashes = new int[0];
 
+    private int verdictBytes;
     private long hashesFrom;
     private boolean committed;
 
@@ -122,8 +126,9 @@ final class ClickSalvage {
             attempts.add(attempt);
         } else {
             verdicts.add((Verdict) row);
+            verdictBytes += Wire.pack(row).length;
         }
-        if (attempts.size() + verdicts.size() == LOT_ROWS) {
+        if (attempts.size() + verdicts.size() == LOT_ROWS || verdictBytes >= LOT_VERDICT_BYTES) {
             flush();
         }
     }
@@ -143,6 +148,7 @@ final class ClickSalvage {
         }
         attempts.clear();
         verdicts.clear();
+        verdictBytes = 0;
     }
 
     private boolean isInNextArchive(long position, Object row) {

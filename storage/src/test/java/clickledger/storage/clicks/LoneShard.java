@@ -26,6 +26,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.storage.archive.ParquetArchive;
@@ -123,6 +124,13 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     List<Claim> claims() {
         return factory.claims(shard(), checkpoint);
+    }
+
+    /** What it would store again if its whole log were replaced. */
+    List<Salvage.Lot> salvaged() {
+        List<Salvage.Lot> lots = new ArrayList<>();
+        factory.salvage().find(null, log.iterator(), null, lots::add);
+        return lots;
     }
 
     private void start() {

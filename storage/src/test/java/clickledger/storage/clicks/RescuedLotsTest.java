@@ -1,0 +1,61 @@
+package clickledger.storage.clicks;
+
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.io.Wire;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Salvage;
+import clickledger.testkit.KnownIssue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The requests in which a click replica stores again what it drops. */
+class RescuedLotsTest {
+    private final LoneShard shard = LoneShard.onManualClock();
+
+    @Test
+    void verdictsWithLongReasonsFitALogEntry() {
+        for (int first = 0; first < 4000; first += 500) {
+            shard.store(IntStream.range(first, first + 500)
+                    .mapToObj(id -> voidOf("c" + id, "不".repeat(800)))
+                    .toArray(Verdict[]::new));
+        }
+        shard.store(new Attempt("last", 1, 1, START_MS, 5, null));
+
+        List<StoreVerdicts> lots = shard.salvaged().stream()
+                .map(Salvage.Lot::request)
+                .filter(StoreVerdicts.class::isInstance)
+                .map(StoreVerdicts.class::cast)
+                .toList();
+
+        assertThat(lots.stream().mapToInt(lot -> lot.verdicts().size()).sum()).isEqualTo(4000);
+        assertThat(lots.stream().map(lot -> Wire.encode(lot).length))
+                .allMatch(bytes -> bytes < StoreAttempts.MAX_BYTES);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "after the undo")
+    void aVoidThatWasNeverCommittedDoesNotOutliveItsUndo() {
+        Attempt click = new Attempt("c", 1, 1, START_MS, 5, null);
+        shard.store(click);
+        shard.store(voidOf("c", "bot"));
+        LoneShard successor = LoneShard.onManualClock();
+        successor.store(click);
+        Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
+        successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
+
+        shard.salvaged().forEach(lot -> successor.call(lot.request()));
+
+        assertThat(successor.netClicks()).as("billable clicks after the undo").isOne();
+    }
+
+    private static Verdict voidOf(String clickId, String reason) {
+        return new Verdict("v", clickId, Verdict.Action.VOID, reason, null, "ann", null, reason, ClickRules.VERSION);
+    }
+}
