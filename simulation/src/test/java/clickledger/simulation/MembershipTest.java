@@ -13,6 +13,7 @@ import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -171,8 +172,43 @@ class MembershipTest {
 
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(drained, Roster.Duty.DRAINED));
 
-        await(() -> world.node(drained).reports().stream()
-                .noneMatch(report -> report.shard().equals(SHARD)));
+        await(() -> holdsNoReplica(drained));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the second drain has ended")
+    void aHungDiskHoldsUpNoDrainUnderALeaderThatCameLater() {
+        found(3);
+        Group group = world.group(SHARD);
+        int first = leader().id();
+        int second = first % 3 + 1;
+        Node hung = world.node(second % 3 + 1);
+        scheduler.runFor(2000);
+        hung.stallDisk(10 * Inspector.PATIENCE_MS);
+        for (int turn = 0; turn < 15; turn++) {
+            add();
+            scheduler.runFor(1000);
+        }
+        Node later = enlist();
+        later.start();
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(first, Roster.Duty.DRAINED));
+        await(() -> holdsNoReplica(first));
+        group.passLeadTo(group.on(later.id()));
+        await(() -> group.leaders().equals(List.of(group.on(later.id()))));
+
+        Node last = enlist();
+        last.start();
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(second, Roster.Duty.DRAINED));
+        await(() -> group.on(last.id()).serving());
+
+        assertThat(scheduler.runUntil(() -> holdsNoReplica(second), Inspector.PATIENCE_MS))
+                .as(() -> "the second drain has ended: " + group)
+                .isTrue();
+    }
+
+    private boolean holdsNoReplica(int node) {
+        return world.node(node).reports().stream()
+                .noneMatch(report -> report.shard().equals(SHARD));
     }
 
     private void found(int nodes) {
@@ -188,7 +224,8 @@ class MembershipTest {
     }
 
     private Node enlist() {
-        return world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
+        return world.enlist(() -> inspector.ask(
+                ShardId.CONTROL, new RosterChange.Add("new:" + world.nodes().size(), "", null)));
     }
 
     private void drain(int node) {

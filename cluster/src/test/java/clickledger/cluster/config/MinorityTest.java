@@ -2,8 +2,14 @@ package clickledger.cluster.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.members.Sizing;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -44,6 +50,53 @@ class MinorityTest {
         assertThat(survives("aabbccddeeff", 5)).endsWith("any 2 zones");
     }
 
+    @Test
+    @KnownIssue(failsWith = "the fifth node was not refused")
+    void aFifthNodeThatMakesAZoneTooLargeNeedsAChoice() {
+        Roster four = add(withThreeReplicasNotChosen("abc"), "a");
+        assertThat(survives(four)).endsWith("or of any one zone");
+        assertThat(survives(add(new RosterChange.SetReplicas(3).applyTo(four), "a")))
+                .contains("or of any one zone");
+
+        assertThat(catchThrowable(() -> add(four, "a")))
+                .withFailMessage("the fifth node was not refused")
+                .isNotNull();
+        assertThatThrownBy(() -> add(four, "a")).isInstanceOf(Refusal.class).hasMessageContaining("zone a");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the replicas on seven nodes")
+    void theReplicasFollowTheNodesAfterTheAdvisedCommand() {
+        Roster six = withThreeReplicasNotChosen("abcdef");
+        assertThat(survives(six)).endsWith("run: clickledger nodes replicas 5");
+
+        Roster seven = add(new RosterChange.SetReplicas(5).applyTo(six), "g");
+
+        assertThat(seven.replicas()).as("the replicas on seven nodes").isEqualTo(7);
+    }
+
+    /** From five nodes on, this is a cluster that grew under an earlier release. */
+    private static Roster withThreeReplicasNotChosen(String zones) {
+        Roster first = Roster.founding(define(zones, Map.of("replicas", "3")));
+        return new Roster(
+                first.version(),
+                3,
+                first.lastId(),
+                first.seats(),
+                first.targets(),
+                first.formatVersion(),
+                new Sizing(false, 3, 3));
+    }
+
+    private static Roster add(Roster roster, String zone) {
+        return new RosterChange.Add("host" + (roster.lastId() + 1) + ":1", "", zone).applyTo(roster);
+    }
+
+    private static String survives(Roster roster) {
+        return Tolerance.of(roster.targets().stream().map(Roster.Target::nodes).toList(), roster.members())
+                .inWords();
+    }
+
     private static String survives(String zones, int replicas) {
         ClusterDefinition cluster = define(zones, Map.of("replicas", "" + replicas));
         return Tolerance.of(cluster.spec(), cluster.founders(), replicas).inWords();
@@ -66,7 +119,7 @@ class MinorityTest {
 
     private static ClusterDefinition define(String zones, Map<String, String> settings) {
         List<Member> members = IntStream.rangeClosed(1, zones.length())
-                .mapToObj(id -> new Member(id, "", "", zones.substring(id - 1, id)))
+                .mapToObj(id -> new Member(id, "host" + id + ":1", "", zones.substring(id - 1, id)))
                 .toList();
         return ClusterDefinition.create(new Settings(settings, Setting.OF_CLUSTER), members, null, new byte[0], true);
     }
