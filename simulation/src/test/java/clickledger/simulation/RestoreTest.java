@@ -52,6 +52,26 @@ class RestoreTest {
         assertThat(pruned).isPositive();
     }
 
+    @Test
+    void aBackupThatHasNoRoomStillDropsTheSnapshotsThatAreNotToBeKept() throws IOException {
+        Schedule schedule = new Schedule(0);
+        SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
+        BackupFolder folder = new BackupFolder(disk);
+        for (int night = 0; night < 3; night++) {
+            schedule.work(20, DAYS);
+            new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(3, false);
+        }
+        disk.setFull(true);
+
+        assertThatException()
+                .isThrownBy(() -> new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(1, false));
+
+        assertThat(folder.snapshots()).containsExactly("000003");
+        BackupAudit audit = new BackupAudit(disk);
+        assertThat(audit.lacking()).isEmpty();
+        assertThat(audit.surplus()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"000001.snapshot", "000002.snapshot"})
     void aReadThatFailsCostsNoSnapshot(String unreadable) throws IOException {
