@@ -64,7 +64,8 @@ class RestoreTest {
         disk.setFull(true);
 
         assertThatException()
-                .isThrownBy(() -> new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(1, false));
+                .isThrownBy(
+                        () -> new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(1, false));
 
         assertThat(folder.snapshots()).containsExactly("000003");
         BackupAudit audit = new BackupAudit(disk);

@@ -75,7 +75,9 @@ class LostMachinesTest {
             for (LocalNode node : cluster.local().nodes()) {
                 Files.createFile(node.dataDir().resolve("lost-disks-are-gone"));
             }
-            eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
+            eventually()
+                    .atMost(Duration.ofSeconds(30))
+                    .until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             cluster.store("/v1/clicks", clicks("b"));
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
 
