@@ -22,6 +22,7 @@ import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
 import clickledger.testkit.KnownIssue;
+import clickledger.testkit.LoneControl;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -135,6 +136,30 @@ class TokenCacheTest {
         assertThat(catchThrowable(() -> cache.identify(FakeCluster.ADMIN)))
                 .as("the admin token after a restart")
                 .isInstanceOf(Problem.class);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the token that was revoked after the fork")
+    void aRevocationAfterAForkReachesANodeThatFollowedTheLosingHistory() {
+        LoneControl loser = new LoneControl(FakeCluster.SPEC);
+        LoneControl winner = new LoneControl(FakeCluster.SPEC);
+        TokenRequests.Create shared =
+                new TokenRequests.Create("edge", Role.INGEST, null, token(null).sha256(), "admin");
+        loser.ask(shared);
+        winner.ask(shared);
+        loser.ask(new TokenRequests.Create("lost", Role.INGEST, null, "ab".repeat(32), "admin"));
+        shards.on(ReadChanges.class, (_, read) -> loser.ask(read));
+        cache.refresh().join();
+        shards.on(ReadChanges.class, (_, read) -> winner.ask(read));
+        cache.refresh().join();
+        assertThat(cache.identify(SECRET)).isNotNull();
+
+        winner.ask(new TokenRequests.Revoke("edge", "admin", cache.adminSha256()));
+        cache.refresh().join();
+
+        assertThat(cache.identify(SECRET))
+                .as("the token that was revoked after the fork")
+                .isNull();
     }
 
     @Test
