@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import clickledger.core.replica.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +56,26 @@ final class Sweep {
 
     /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
     CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
-        return logs.ends()
-                .thenCompose(ends -> {
-                    long nowMs =
-                            ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
-                    return pass.isComplete() ? beginPass(ends, nowMs) : resume(nowMs);
-                })
+        return logs.ends().thenCompose(ends -> {
+            long nowMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+            return step(ends, nowMs, maxClicks).exceptionallyCompose(failure -> explain(Refusal.of(failure), nowMs));
+        });
+    }
+
+    /** A search that was cut to the reach at {@code nowMs} is too old for a shard whose time has leapt since. The next is not. */
+    private <T> CompletableFuture<T> explain(Refusal refusal, long nowMs) {
+        if (refusal.code() != Refusal.Code.INVALID) {
+            throw refusal;
+        }
+        return logs.ends().thenApply(ends -> {
+            throw ends.stream().anyMatch(end -> end.stampMs() - nowMs > ClickRules.MAX_AGE_MS)
+                    ? new Refusal(Refusal.Code.UNAVAILABLE, "the cluster time leapt during a search")
+                    : refusal;
+        });
+    }
+
+    private CompletableFuture<List<List<Attempt>>> step(List<Search.End> ends, long nowMs, int maxClicks) {
+        return (pass.isComplete() ? beginPass(ends, nowMs) : resume(nowMs))
                 .thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
                 .thenApply(found -> {
                     List<List<Attempt>> clicks = IntStream.range(0, found.size())

@@ -35,6 +35,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import clickledger.testkit.KnownIssue;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits and the states of fraud rules, over one real click shard. The simulation covers faults. */
@@ -374,6 +375,46 @@ class RuleLifeTest {
         assertThat(outcome(1).voidedClicks())
                 .as("with the voids that it had logged")
                 .isEqualTo(5000 + 3);
+    }
+
+    @Test
+    void aRuleGoesOnThoughTheTimeLeapsDuringAStep() {
+        long nowMs = START_MS + 58 * DAY_MS;
+        moveTo(nowMs);
+        click(1, nowMs, 3);
+        interception = request -> {
+            if (request instanceof Search.SelectClicks) {
+                interception = _ -> null;
+                control.ask(new SetClock(nowMs + 5 * DAY_MS));
+                shard.settle();
+            }
+            return null;
+        };
+
+        create(between(START_MS, nowMs + 29 * DAY_MS));
+        click(1, nowMs + 5 * DAY_MS, 1);
+
+        assertThat(outcome(1).problem()).isNull();
+        assertThat(outcome(1).state()).isEqualTo(State.WATCHING);
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks that the rule says it voided")
+    void aRuleCountsNoVoidThatCameTooLateForItsClick() {
+        click(1, START_MS, 3);
+        moveTo(START_MS + 58 * DAY_MS);
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+        create(of(1));
+        moveTo(START_MS + 63 * DAY_MS);
+
+        interception = _ -> null;
+        control.loop().run(5000);
+
+        assertThat(outcome(1).state()).isEqualTo(State.DONE);
+        assertThat(outcome(1).voidedClicks())
+                .as("the clicks that the rule says it voided")
+                .isEqualTo(3 - shard.netClicks());
     }
 
     @Test
