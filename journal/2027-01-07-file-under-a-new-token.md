@@ -8,3 +8,5 @@ apart, or one's retraction bills what the other has voided. [The other stems](20
 was written for it.
 
 `--verdict-id` gives a stem that outlasts any token, and retracts what another token gave.
+
+**Test.** `VoidFilesTest.oneRetractionUndoesAFileThatWasSentAgainUnderANewToken` is expected to fail.

@@ -6,3 +6,5 @@
 Past that it fails again, presumably as the followers stand before the winner's first heartbeat arrives.
 
 So the limit moves, and stays. To remove it the election timeouts must follow the round trip, which trades against a failover in 2 s. I left the consensus as it is.
+
+**Test.** `LongRoundTripTest.alsoOverOneOf800Ms` is expected to fail. The same story passes with a round trip of 0.2 s.

@@ -31,3 +31,6 @@ and asks there too that the mend is told, unless the replica started again first
 
 **Runs.** With the first form of the fix, 3 of the 3,600 runs failed under the stricter audit, and in none did a day stay unsealed. Two are the wrong guesses above. In the third the simulation waited for a damaged file to regain the bytes of a rejected one.
 The 3,600 were not run again after those three changes.
+
+**The open part's test.** `SpreadingStateTest.soIsOneWhoseReplicaRanAloneUntilItStoredItsCheckpoint` is expected to fail: after 610 s alone, no replica notices the wrong entry. After 10 s alone it is mended.
+The other replica must go just as the checkpoint is saved. If it goes earlier, no checkpoint holds the value, and a replay removes it.

@@ -11,12 +11,16 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -94,6 +98,74 @@ final class ForkSchedule {
             crashed.start();
         }
         audit();
+    }
+
+    /** A token is revoked in the history that loses. Gives it as the cluster has it once all nodes are back. */
+    Token revokeInLosingHistory() {
+        awaitReady(world.nodes());
+        inspector.ask(ShardId.CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "hash", "test"));
+        forget(
+                ShardId.CONTROL,
+                () -> inspector.ask(ShardId.CONTROL, new TokenRequests.Revoke("edge", "test", "admin's")));
+        return inspector.ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10)).tokens().stream()
+                .filter(token -> token.name().equals("edge"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The shard loses the history in which the first day was sealed, and the others keep it. Says whether the next day seals. */
+    boolean sealsAfterLosingASeal(ShardId shard) {
+        awaitReady(world.nodes());
+        writers.sendAttempts(List.of(click()));
+        await("a write is confirmed", writers::allAnswered);
+        int day = world.spec().calendar().periodOf(time.nowMs());
+        forget(shard, () -> inspector.check(seals(day), LIVE_AFTER_HEALING, () -> "no seal before the fork"));
+        return seals(day + 1);
+    }
+
+    private boolean seals(int period) {
+        time.advanceTo(world.spec().calendar().cutMs(period));
+        for (int waits = 0; waits < 120; waits++) {
+            if (inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal() != null) {
+                return true;
+            }
+            scheduler.runFor(1000);
+        }
+        return false;
+    }
+
+    /** A disk loses what the shard synced during {@code losing}, and the shard goes on without it until the witness returns. */
+    private void forget(ShardId shard, Runnable losing) {
+        scheduler.runFor(2000);
+        world.network().isolate(behind);
+        SimulatedDisk oldData = forgetful.dataDisk().copy();
+        SimulatedDisk oldConfig = forgetful.configDisk().copy();
+        losing.run();
+        scheduler.runFor(2000);
+        SimulatedDisk data = forgetful.dataDisk().copy();
+        try {
+            for (String path : data.paths(shard + "/.*")) {
+                data.delete(path);
+            }
+            for (String path : oldData.paths(shard + "/.*")) {
+                data.replace(path, oldData.peek(path));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        world.network().heal();
+        world.network().isolate(witness);
+        inspector.check(
+                forgetful.promises().putBackMachine(data, oldConfig, false),
+                Invariant.INTACT_DISK_IS_BELIEVED,
+                () -> "the machine has had another log since its image");
+        forgetful.expectDamage();
+        forgetful.start();
+        awaitReady(List.of(forgetful, behind));
+        scheduler.runFor(5000);
+        world.network().heal();
+        scheduler.runFor(30_000);
+        awaitReady(world.nodes());
     }
 
     /** Two disks are emptied, and the operator says that they are gone. */

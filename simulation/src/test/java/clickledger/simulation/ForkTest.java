@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.replica.ShardId;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +24,29 @@ class ForkTest {
     @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheWitnessIsAwayForOverADay() {
         new ForkSchedule(1).putBackMachine(25 * 3_600_000L);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the confirmed revocation")
+    void aRevocationOfTheLosingHistoryStands() {
+        assertThat(new ForkSchedule(1).revokeInLosingHistory().revoked())
+                .as("the confirmed revocation")
+                .isNotNull();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the next day seals")
+    void daysSealAfterALedgerShardLostASeal() {
+        assertThat(new ForkSchedule(1).sealsAfterLosingASeal(ShardId.ledger(0)))
+                .as("the next day seals")
+                .isTrue();
+    }
+
+    @Test
+    void daysSealAfterTheControlShardLostASeal() {
+        assertThat(new ForkSchedule(1).sealsAfterLosingASeal(ShardId.CONTROL))
+                .as("the next day seals")
+                .isTrue();
     }
 
     @Test

@@ -15,6 +15,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,71 @@ class SpreadingStateTest {
     @Test
     void soIsOneThatWasNot() {
         assertMended(false);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the mends of the replica that ran alone")
+    void soIsOneWhoseReplicaRanAloneUntilItStoredItsCheckpoint() {
+        assertMendedAfterRunningAlone(610_000);
+    }
+
+    @Test
+    void soIsOneWhoseReplicaRanAloneOnlyBriefly() {
+        assertMendedAfterRunningAlone(10_000);
+    }
+
+    private void assertMendedAfterRunningAlone(long aloneMs) {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        Set<Map.Entry<Integer, ShardId>> savers = new HashSet<>();
+        Schedule schedule = new Schedule(
+                SEED,
+                Setup.small(16, false, 200),
+                real -> needing(Interposer.around(
+                        Replica.Factory.class, WrongValue.LEDGER_ENTRY.in(real, trigger), (method, arguments, call) -> {
+                            if (method.equals("open") && arguments[0] instanceof ReplicaContext context) {
+                                arguments[0] =
+                                        Interposer.wrap(ReplicaContext.class, context, "save", (checkpoint, save) -> {
+                                            savers.add(Map.entry(context.node(), context.shard()));
+                                            return save.apply(checkpoint);
+                                        });
+                            }
+                            return call.get();
+                        })));
+        World world = schedule.world();
+        send(schedule);
+        world.node(NEEDY).noteWrongState();
+        world.node(NEEDY).crash();
+        world.scheduler().runFor(10_000);
+        trigger.arm(world);
+        for (int step = 0; step < 40 && trigger.victim() == null; step++) {
+            schedule.sendThenSkip(8, HOUR_MS / 4);
+            world.scheduler().runUntil(() -> trigger.victim() != null, 1500);
+        }
+        assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
+        ShardId shard = trigger.victim().shard();
+        savers.clear();
+        var _ = world.outside().callLeader(shard, new SaveCheckpoint(), 5000);
+        assertThat(world.scheduler()
+                        .runUntil(
+                                () -> savers.contains(
+                                        Map.entry(trigger.victim().node().id(), shard)),
+                                5000))
+                .as("it saves a checkpoint")
+                .isTrue();
+
+        soundBeside(trigger, world).crash();
+        world.scheduler().runFor(aloneMs);
+        unusable.add(shard);
+        world.node(NEEDY).start();
+        world.scheduler().runFor(30_000);
+        soundBeside(trigger, world).start();
+        send(schedule);
+        world.scheduler().runFor(30_000);
+
+        assertThat(trigger.victim().node().report().mends())
+                .as("the mends of the replica that ran alone")
+                .anyMatch(mend -> mend.shard().equals(shard));
+        schedule.auditEnd(schedule.sealAll());
     }
 
     @ParameterizedTest
@@ -147,7 +213,7 @@ class SpreadingStateTest {
         send(schedule);
         assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
         ShardId shard = trigger.victim().shard();
-        Node sound = world.node(trigger.victim().node().id() == 1 ? 2 : 1);
+        Node sound = soundBeside(trigger, world);
 
         if (soundIsAway) {
             sound.crash();
@@ -165,6 +231,10 @@ class SpreadingStateTest {
                 .as("the mends of the replica with the wrong entry")
                 .anyMatch(mend -> mend.shard().equals(shard));
         schedule.auditEnd(schedule.sealAll());
+    }
+
+    private static Node soundBeside(Trigger trigger, World world) {
+        return world.node(trigger.victim().node().id() == 1 ? 2 : 1);
     }
 
     private static void send(Schedule schedule) {

@@ -6,6 +6,7 @@ import static clickledger.contract.Api.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.support.Command;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,7 @@ class VoidFilesTest {
         storeAt(NOW, 11, "api");
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
+        storeAt(NOW, 17, "rotated");
         storeAt(NOW, 15, "daily");
         storeAt(NOW, 115, "weekly");
         storeAt(NOW, 16, "listed", "once");
@@ -184,6 +186,23 @@ class VoidFilesTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "the clicks that are billed after the retraction")
+    void oneRetractionUndoesAFileThatWasSentAgainUnderANewToken() throws IOException {
+        String file = file("rotated.csv", "click_id", "rotated");
+        run("void", file, newToken("old")).succeeded();
+        run("token", "revoke", "old").succeeded();
+        String successor = newToken("new");
+        run("void", file, successor).succeeded();
+        assertThat(clicksOf(17)).isZero();
+
+        run("void", "--retract", file, successor).succeeded();
+
+        assertThat(clicksOf(17))
+                .as("the clicks that are billed after the retraction")
+                .isOne();
+    }
+
+    @Test
     void aRetractedFileIsVoidedAgainOnlyUnderANewId() throws IOException {
         String file = file("again.csv", "click_id", "again");
         run("void", file).succeeded();
@@ -256,6 +275,13 @@ class VoidFilesTest {
                 Stream.of(clickIds)
                         .map(id -> click(id, advertiser, 7, time, 1000))
                         .toList());
+    }
+
+    /** Gives the option that presents it. */
+    private static String newToken(String name) throws IOException {
+        String secret =
+                run("token", "create", name, "--role=operator").succeeded().out();
+        return "--token-file=" + file(name + ".token", secret);
     }
 
     private static String listing(long advertiser) throws IOException {

@@ -6,6 +6,7 @@ import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,26 @@ class FoundingTest {
         rig.runFor(10_000);
 
         assertThat(rig.nodes).allMatch(node -> node.data.paths(".*/log/.*").isEmpty());
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the nodes that have founded the shard")
+    void aClusterIsFoundedThoughAFounderLostItsFoldersBeforeTheAgreement() {
+        a.start();
+        c.start();
+        rig.runFor(500);
+        c.data.empty();
+        c.config.empty();
+
+        c.start();
+        b.start();
+        rig.runFor(60_000);
+
+        assertThat(rig.nodes)
+                .filteredOn(node -> node.identity.shards().isDone()
+                        && !node.identity.shards().join().isEmpty())
+                .as("the nodes that have founded the shard")
+                .hasSizeGreaterThanOrEqualTo(2);
     }
 
     @Test

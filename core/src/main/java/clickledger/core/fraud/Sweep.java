@@ -7,11 +7,11 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import clickledger.core.replica.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**

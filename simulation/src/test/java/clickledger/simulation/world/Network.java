@@ -27,6 +27,7 @@ public final class Network {
     private final Set<Link> cut = new HashSet<>();
     private final Set<Link> withoutData = new HashSet<>();
     private double trouble;
+    private int distanceMs;
     private long heldUntilMs;
     private long calmSinceMs;
 
@@ -38,6 +39,11 @@ public final class Network {
     public void setTrouble(double probability) {
         troubledUntil(trouble > 0 ? LONGEST_DELAY_MS : 0);
         trouble = probability;
+    }
+
+    /** From now on every message takes so much longer. */
+    public void lengthen(int byMs) {
+        distanceMs += byMs;
     }
 
     public void cut(int from, int to) {
@@ -76,7 +82,7 @@ public final class Network {
 
     /** For how long it has carried every message promptly. */
     long calmForMs() {
-        return cut.isEmpty() && withoutData.isEmpty() && trouble == 0
+        return cut.isEmpty() && withoutData.isEmpty() && trouble == 0 && distanceMs == 0
                 ? Math.max(0, scheduler.nowMs() - calmSinceMs)
                 : 0;
     }
@@ -148,7 +154,7 @@ public final class Network {
             scheduler.after(0, arrival);
         } else if (passes(from, to) && !scheduler.chance(trouble)) {
             int delayMs = 1 + scheduler.random().nextInt(scheduler.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
-            scheduler.after(delayMs, arrival);
+            scheduler.after(distanceMs + delayMs, arrival);
         }
     }
 

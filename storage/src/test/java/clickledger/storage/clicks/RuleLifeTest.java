@@ -24,6 +24,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -35,7 +36,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import clickledger.testkit.KnownIssue;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits and the states of fraud rules, over one real click shard. The simulation covers faults. */
