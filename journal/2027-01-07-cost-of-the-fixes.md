@@ -14,3 +14,13 @@ The p99 is worse in every run, and the CPU in every pair. The saturated rates ov
 Not timed: a failover, a seal under load now that the recount has the ordinary priority, and seven or nine replicas.
 
 An earlier comparison, of 0.2.0 with 3f74d99, gave p99s of 74, 134 and 65 ms against 27, 29 and 26, and saturated rates of 2.49, 2.64 and 2.71 million a second against 2.40, 2.85 and 2.46.
+
+## With the later fixes
+
+8ad7075c, which has forks, held checkpoints and the turns of verdicts, alternated with 62b83da at 1.5 million a second. Every run was exact. The host kept the cores waiting for 26 and 35 s in the
+first two runs of 62b83da, so no difference can be read from these. Saturation, a failover and a seal were not timed.
+
+| | 62b83da | 8ad7075c |
+|---|---|---|
+| p99, ms | 283, 88, 36 | 45, 29, 69 |
+| CPU, µs | 4.82, 4.65, 4.07 | 4.71, 4.01, 4.47 |

@@ -23,24 +23,32 @@ of the build.
 One page for each bug: who found it, how it showed, its cause, the fix or what was tried, and its test.
 
 - [The revoked admin token worked on a node without `seen-tokens`](2027-01-07-admin-without-its-file.md)
+- [How each admitted limit ended](2027-01-07-admitted-limits.md)
+- [The command that `status` advises stops the replicas from following the nodes (open)](2027-01-07-advised-replicas-stop-following.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [The pull made a backlog too old (K9)](2027-01-07-backlog-lost-to-the-pull.md)
 - [A backup claimed to be complete into the future (K5)](2027-01-07-backup-claims-the-future.md)
+- [A backup waited for one sick node at every file](2027-01-07-backup-waits-for-a-sick-node.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
+- [The console took the billing zone's rules from the browser](2027-01-07-browsers-zone-rules.md)
 - [A rule's range split a burst](2027-01-07-burst-split-by-range.md)
 - [A replica gave up on a carried file in silence (L6)](2027-01-07-carried-file-given-up.md)
 - [A node that no client could reach said nothing (K68)](2027-01-07-certificate-unusable.md)
+- [In two long-run schedules a checkpoint lacks a file (open)](2027-01-07-checkpoint-lacks-a-file.md)
 - [A node whose clock was years off was shut out by TLS (K38)](2027-01-07-clock-years-off.md)
 - [A node without its cold files said that it was healthy (K3)](2027-01-07-cold-disk-not-refilled.md)
 - [Links into a cold disk that was away were deleted (K4, L9)](2027-01-07-cold-links-dropped.md)
 - [Reads of a hung cold share ended everyone's dashboards (K33)](2027-01-07-cold-reads-stop-dashboards.md)
 - [A cold share that hung during a move stopped all sealing (K32)](2027-01-07-cold-share-stops-sealing.md)
 - [A node that missed a confirmation undid it (K36)](2027-01-07-confirmation-undone.md)
+- [The console saved a proxy's sign-in page as an invoice](2027-01-07-console-saves-a-proxys-page.md)
 - [The console showed false figures and states, or acted on another click (K67)](2027-01-07-console-says-what-is-false.md)
+- [A busy control shard stored a checkpoint only every ten minutes](2027-01-07-control-checkpoints-never-met.md)
 - [What the fixes cost](2027-01-07-cost-of-the-fixes.md)
 - [The clock of the machine that ran `init` became the stamps (K8)](2027-01-07-created-in-the-future.md)
 - [A cut download passed for whole behind nginx (K18)](2027-01-07-cut-downloads.md)
+- [A node that is cut off honoured revoked tokens without end (S2)](2027-01-07-cut-off-node-honours-tokens.md)
 - [One damaged `.snapshot` failed every later backup (K46)](2027-01-07-damaged-snapshot.md)
 - [A day moved into the bare mount point of a cold disk that was away](2027-01-07-day-moves-under-the-mount.md)
 - [A new leader counted the dead (K2)](2027-01-07-dead-voters-counted.md)
@@ -53,77 +61,130 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A click that 0.2.0 had reinstated raised a false mend](2027-01-07-false-mend-after-upgrade.md)
 - [The feed gave a cursor that no node took back (K45)](2027-01-07-feed-cursor-too-long.md)
 - [`feed` gave entries twice after a crash and a rotation (K58)](2027-01-07-feed-rotated-after-a-crash.md)
+- [The status named files that had been fetched](2027-01-07-fetched-but-still-listed.md)
+- [A fifth node gives up a zone that the cluster survived (open)](2027-01-07-fifth-node-gives-up-a-zone.md)
 - [Forms of file that were misread (K66, and a lead on times)](2027-01-07-file-forms.md)
+- [A `void` file that is sent again under a new token voids its clicks twice (a rule of the product)](2027-01-07-file-under-a-new-token.md)
 - [A sealed day's conflicts waited for one stale replica](2027-01-07-findings-from-a-stale-replica.md)
+- [The client tried each connection that a firewall had forgotten](2027-01-07-forgotten-idle-connections.md)
+- [After a fork, a rescued duplicate is billed as a second click (open)](2027-01-07-fork-bills-a-duplicate.md)
+- [After a fork, a node ignores later changes of tokens (open)](2027-01-07-fork-token-cache.md)
+- [After a fork, the rescued voids of a retracted rule stand (open)](2027-01-07-fork-voids-of-a-retracted-rule.md)
+- [A founder that is lost before the founding ends leaves a cluster that is never founded (H13, open)](2027-01-07-founder-lost-before-the-founding.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
+- [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
 - [`gap` named none of the days that a leap had invoiced (K21)](2027-01-07-gap-after-a-leap.md)
 - [On a German machine, an unreadable log was never replaced (K51)](2027-01-07-german-disk-error.md)
+- [An emptied node was healthy before it had its archive again](2027-01-07-healthy-without-its-archive.md)
+- [One hung disk blocked another node's drain](2027-01-07-hung-disk-blocks-a-drain.md)
+- [A node whose disk hung went on honouring revoked tokens](2027-01-07-hung-disk-keeps-tokens-alive.md)
+- [A log that hung froze its node, which still said ready](2027-01-07-hung-log-freezes-the-node.md)
+- [`status` said healthy while a node's reads hung](2027-01-07-hung-reads-healthy.md)
 - [`import` was silent for ten minutes when TLS failed (a lead)](2027-01-07-import-silent-on-tls.md)
 - [An interim answer shifted every later outcome (K20)](2027-01-07-interim-answers.md)
+- [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
+- [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
+- [A ledger leader that alone couldn't write its statement held the seal](2027-01-07-leader-without-its-statement.md)
 - [Two leads on the cluster time](2027-01-07-leads-on-time.md)
 - [The limit of 100,000 tokens (S8)](2027-01-07-limit-of-tokens.md)
+- [A daily list at one path left an id's second click billed, and said nothing](2027-01-07-list-misses-a-second-click.md)
 - [Voiding a listing voided the honest clicks that a bot had replayed](2027-01-07-listed-duplicates.md)
+- [A flipped bit could pass for a torn write (L4)](2027-01-07-lone-bit.md)
 - [An entry's causes ended nodes](2027-01-07-long-causes.md)
-- [Full requests with long ids end a small node (open)](2027-01-07-long-ids-end-a-small-node.md)
+- [Full requests with long ids end a small node](2027-01-07-long-ids-end-a-small-node.md)
+- [No leader stays with a round trip of over 0.6 s (H17)](2027-01-07-long-round-trip.md)
+- [The simulation excused more than it had to (T5, T6)](2027-01-07-loosened-simulation.md)
+- [A cluster that lost its `clock` files believed any wall clock](2027-01-07-lost-clock-files.md)
 - [One file that was lost everywhere kept a new replica from starting (K11)](2027-01-07-lost-file-blocks-rebuild.md)
-- [A machine that is put back erases confirmed clicks (open)](2027-01-07-machine-put-back.md)
+- [A machine that was put back erased confirmed clicks](2027-01-07-machine-put-back.md)
 - [A row whose id was an unfilled macro became the header](2027-01-07-macro-row-as-header.md)
 - [Errors in the manual on files and operations (M5, M6, M11 to M20, M22)](2027-01-07-manual-errors-on-files-and-operations.md)
 - [Unfinished heads ended a node](2027-01-07-many-headers.md)
 - [32 rules that applied at once ended a small node](2027-01-07-many-rules-at-once.md)
 - [A mend replaced a right history with a wrong one](2027-01-07-mends-of-right-histories.md)
+- [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [From seven nodes on, a minority stopped shards (K71)](2027-01-07-minority-of-seven.md)
 - [A replica that moved kept its cold archive on the data disk (K35)](2027-01-07-moved-replica-keeps-cold-files-hot.md)
-- [A reinstatement and a void share one entry (open)](2027-01-07-netted-verdicts.md)
+- [A reinstatement and a void shared one entry (K57)](2027-01-07-netted-verdicts.md)
 - [A new `cold.dir` freed nothing, and a runbook left out where a file is (two parts of K70)](2027-01-07-new-cold-dir-moves-nothing.md)
+- [A drain waits for a hung voter once the lead is with a newer replica (open)](2027-01-07-new-leader-waits-for-a-hung-voter.md)
+- [A shard stalled for the vote of a log that was set aside (H3)](2027-01-07-newcomer-needed.md)
+- [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
 - [A new cluster took an old one's files beside the configuration (K39)](2027-01-07-old-node-files.md)
 - [Many old voids of unknown ids were never confirmed](2027-01-07-old-voids-never-confirmed.md)
+- [One shard without a leader took every node from the load balancer (M1)](2027-01-07-one-shard-unlists-all-nodes.md)
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
+- [A page that was damaged on every replica stopped the shard at each retry (H7)](2027-01-07-page-damaged-everywhere.md)
+- [A part that could not be opened kept its replica from starting (H12)](2027-01-07-part-that-may-not-be-opened.md)
 - [A path was taken for SQL's names, and a full disk was known only in English](2027-01-07-paths-and-errors-in-sql.md)
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
+- [A passing read error made `backup` delete sound snapshots](2027-01-07-read-error-deletes-snapshots.md)
+- [A reason with a comma and a second line was refused](2027-01-07-reason-of-two-lines.md)
 - [A field `received_at` switched off the checks of ids](2027-01-07-received-at-skipped-id-checks.md)
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [A refused `nodes remove` removed a node](2027-01-07-refused-remove.md)
+- [A missing archive file left the status when its day was closed](2027-01-07-relisted-file.md)
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
-- [A repeat withdraws the void that its first sending gave (open for the API)](2027-01-07-repeat-retracts-its-own-void.md)
+- [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
 - [`nodes replace` returned before the machine held anything (K6)](2027-01-07-replace-returned-early.md)
 - [A source with U+FFFD was stored, but the commands refused it](2027-01-07-replacement-character.md)
 - [`retract_if_found` was stored with no void there (K56)](2027-01-07-request-equals-its-items.md)
+- [Rescued verdicts with long reasons blocked all later rescues](2027-01-07-rescued-lot-too-large.md)
 - [`disk.reserve` was overrun when another replica was down (K12, M2)](2027-01-07-reserve-overrun.md)
+- [A restart gives a node that is cut off a new hour (open)](2027-01-07-restart-renews-the-hour.md)
 - [Nodes were restored from different snapshots of one number](2027-01-07-restore-from-two-folders.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
 - [A restore revived revoked tokens in silence (S3)](2027-01-07-restore-revives-tokens.md)
+- [A restored rule kept voids of bursts that its snapshot lacked (W14)](2027-01-07-restored-rule-keeps-voids.md)
 - [`void --retract` left the clicks of a mended file void](2027-01-07-retracting-a-mended-file.md)
 - [A retraction withdrew another file's voids (K75, M4)](2027-01-07-retraction-by-bare-name.md)
+- [`void --retract` reinstated an earlier click with the row's id](2027-01-07-retraction-of-another-click.md)
 - [A few retried clicks pulled the cluster into the future (K10)](2027-01-07-retried-clicks-pull.md)
+- [A passing refusal restarted a rule's review](2027-01-07-review-restarts.md)
 - [The review of finished rules ended each control leader in turn](2027-01-07-reviews-end-every-leader.md)
+- [A fork loses a token's revocation (open)](2027-01-07-revocation-lost-in-a-fork.md)
 - [A revoked token still acted](2027-01-07-revoked-token-acts.md)
 - [The runbook named the wrong cure for a recount with no room](2027-01-07-room-for-a-recount.md)
 - [The rows of one id raced each other (K16)](2027-01-07-rows-of-one-id-race.md)
 - [`void` by rule hung at a silent node, and its request came back later](2027-01-07-rule-at-a-silent-node.md)
+- [A rule counts voids that came too late for their clicks (open)](2027-01-07-rule-counts-late-voids.md)
+- [A rule that reached 59 days back failed after a long stop](2027-01-07-rule-fails-after-a-stop.md)
 - [A rule on a source that keeps sending never caught up](2027-01-07-rule-never-catches-up.md)
 - [Four rules within the limits ended each control leader in turn](2027-01-07-rules-end-every-leader.md)
+- [No day seals once a ledger shard has lost a seal in a fork (open)](2027-01-07-seal-lost-in-a-fork.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
 - [A second process was let onto a serving node's data](2027-01-07-second-process.md)
 - [A short stop counted as a long one after a lag (K37)](2027-01-07-short-stop-after-a-lag.md)
+- [Real nodes with sick disks and links, and at saturation](2027-01-07-sick-node-runs.md)
 - [With one name for several nodes, a silent first address failed every command (K50)](2027-01-07-silent-address.md)
 - [A silent connection was never replaced (K26)](2027-01-07-silent-connections.md)
+- [A node whose data connections were all silent kept its leads, or said ready](2027-01-07-silent-data-lanes.md)
+- [One silent connection ended `feed --follow`](2027-01-07-silent-read-is-never-repeated.md)
+- [A follower with slow reads delayed the archive](2027-01-07-slow-checker.md)
+- [A long answer could never be read over a slow link](2027-01-07-slow-download.md)
 - [`import` made no headway on a slow link (K48)](2027-01-07-slow-uplink.md)
 - [`status` said healthy while a node stored nothing (K28)](2027-01-07-stale-follower-healthy.md)
 - [One stale ledger replica stopped all sealing on four nodes](2027-01-07-stale-ledger-replica.md)
 - [A node that missed a change of the nodes (K7)](2027-01-07-stale-roster.md)
 - [A start before the restore ended the new cluster](2027-01-07-start-before-restore.md)
 - [`status` blamed the clock of a node that was only starting (K62)](2027-01-07-starting-clock-blamed.md)
+- [After a restart with no quorum, `status` took only the `admin` token (M3)](2027-01-07-status-needs-the-admin-token.md)
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
+- [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
-- [Two emptied disks of three leave an intact survivor unused (open)](2027-01-07-two-emptied-disks.md)
+- [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
+- [Two emptied disks of three left an intact survivor unused](2027-01-07-two-emptied-disks.md)
+- [`verify` fails a sound export after a change of the zone's rules (O8, open)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
 - [A void stopped waiting at the leap that let its click in (K63)](2027-01-07-void-lost-at-a-leap.md)
+- [A void that was never committed is stored hours later (open)](2027-01-07-void-stored-behind-its-undo.md)
+- [`status --wait` stopped an upgrade that would have cured a stuck day](2027-01-07-wait-amid-an-upgrade.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
-- [A wrong value that is copied before it is compared (open)](2027-01-07-wrong-state-that-spreads.md)
-- [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
+- [A wrong archive file was copied over a sound one](2027-01-07-wrong-file-over-a-sound-one.md)
+- [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)
+- [A wrong value that was copied before it was compared](2027-01-07-wrong-state-that-spreads.md)

@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,23 @@ class ConsensusSimulationTest {
                         .sum(),
                 outcomes.stream().mapToLong(ConsensusSchedule.Outcome::reads).sum());
         assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.reads() > 0);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "part-5.part is damaged")
+    void aPartIsNeverDeletedUnderItsReplica() {
+        assertPasses(5_007_178);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a checkpoint names the absent")
+    void aCheckpointNamesNoAbsentFile() {
+        assertPasses(5_019_039);
+    }
+
+    private static void assertPasses(long seed) {
+        assertThat(Runs.all(List.of(seed), each -> "seed " + each, each -> new ConsensusSchedule(each).run()))
+                .allMatch(outcome -> outcome.confirmed() > 0);
     }
 
     @Test

@@ -1,0 +1,91 @@
+# How each admitted limit ended
+
+A reading of the journal, the manual and the tests, made by a model, listed what they admitted: lost data (L), wrong answers (W), crashes and hangs (H), security (S), other promises (O),
+loosened tests (T), and limits that were added after a failing run (D). *Open* means that there was no time for a real attempt.
+
+| row | what | end | evidence |
+|---|---|---|---|
+| L1 | A minority of seven nodes | fixed | Up to ten nodes; past that the operator chooses. See [minority-of-seven](2027-01-07-minority-of-seven.md). |
+| L2 | A machine that is put back | fixed in part | Within 24 h the node that knows better stores the clicks again. Prevention was measured, and left out. What stays is in the known issues. See [machine-put-back](2027-01-07-machine-put-back.md). |
+| L3 | A disk that lies about syncing | fixed in part | By the same rescue. It has no test with a lying disk. If no disk holds the click, no fix is possible. |
+| L4 | A flip that passes for a torn write | fixed | The lone bit is found by the checksum and written back. PhysicalLogTest.aRecordThatHasLostTheOnlyBitOfASectorIsKeptAndPutRight; [lone-bit](2027-01-07-lone-bit.md) |
+| L5 | Holes in the detection of old disks | open | Both holes in the detection stay, not reproduced. Clicks lost through them are rescued as in L2. |
+| L6 | A carried file that is given up | fixed | See [carried-file-given-up](2027-01-07-carried-file-given-up.md). |
+| L7 | A backup believes its last snapshot | speed or feature | By reading: finding rot or a deleted old file each night means reading the whole backup, which `--recheck` does. `AgedBackupTest` shows both coming back. |
+| L8 | A restore loses what came after it | product rule | A snapshot can't hold what came after it, and the 24 h horizon refuses older resends. A backfill would be a feature. Not run. |
+| L9 | A disk's error taken for an absent file | fixed | See [cold-links-dropped](2027-01-07-cold-links-dropped.md). |
+| L10 | Slow scrubbing of old files | speed or feature | `scrub.rate` sets the pass's length. Absent files are found by the census; rot needs the reading. Not run. |
+| W1 | A wrong value wins the vote | fixed in part | Checkpoints are held until a majority has made the same, and both sides of a tie replay. `SpreadingStateTest`; [wrong-state-that-spreads](2027-01-07-wrong-state-that-spreads.md). Left: a replica that runs alone past its patience stores unconfirmed state. |
+| W2 | Senders share a wrong time | no fix possible | Lost `clock` files are fixed (`ClockLeapTest`; [lost-clock-files](2027-01-07-lost-clock-files.md)). What is left, machines and senders or an operator who share one wrong time, gives the same inputs as a true outage. The rule for `local` clusters is the product's. |
+| W3 | A leader's wrong lookup is believed | open | Not worked on. |
+| W4 | A figure below zero after a wrong decision | open | Reproduced. No product fix was tried. A leader that voids the wrong click takes a window below zero before any mend, so telling the ledger of mends would not be enough. |
+| W5 | A wrong ledger leader is believed for 10 s | open | Not worked on. |
+| W6 | Derived state that is not checked | open | Only "with one of three down nobody is outvoted" (`twoReplicasSettleTheirDisputeWithoutTheThird`) and rebuilt runs (D5) are fixed. A batch's number and times, the note of delivered batches and the rest stay unchecked. |
+| W7 | A crash before `outvoted` is written | fixed in part | In part: an outvoted value is normally in no stored checkpoint, so a crash removes it. For a checkpoint that was stored unconfirmed the limit stays. |
+| W8 | The weakness of CRC-32C | open | Not worked on. |
+| W9 | Wrong verdicts that are not mended | open | Seen once: a wrong void and its retraction changed no digest, and stayed in a story. `WrongDecisionTest` failed so on one commit, at seed 3, and later changes moved that seed. |
+| W10 | Unexplained differences from the recount | open | Not seen in about 1,100 whole-system schedules, too few to show anything. |
+| W11 | `status` blames clocks | fixed | See [starting-clock-blamed](2027-01-07-starting-clock-blamed.md). |
+| W12 | A file cut in its last value | no fix possible | By argument: a number that is cut at the end of a file, or an id whose digits became zeros, is byte for byte a valid one. |
+| W13 | Stories past 100 verdicts | open | Not worked on. Past the limit, entries are still right (`NettedVerdictsTest`, 300 turns); only their causes are cut. |
+| W14 | A restored rule's voids | fixed | See [restored-rule-keeps-voids](2027-01-07-restored-rule-keeps-voids.md). |
+| W15 | The chance that digests agree | open | Not worked on. |
+| W16 | A wrong index of old rows | fixed | `WrongRecountTest`, `RecountServiceTest`; [wrong-index-that-stays](2027-01-07-wrong-index-that-stays.md). |
+| H1 | A day that never seals | fixed in part | As W1, with the same rest. No run of 3,600 at dd477aac had a day that never sealed. A close still can't be undone. |
+| H2 | Replicas that are all outvoted | fixed in part | In part: replicas that are outvoted on anything newer than their stored checkpoint replay and need no copy (`threeReplicasThatAreOutvotedAtOnceNeedNoCopy`). One whose stored checkpoint is outvoted, and whose peers lose theirs, still halts. |
+| H3 | A newcomer gives way to its old log | fixed | Shown by a script, then cured by the candidate's pre-vote. RecoveryTest.aNewcomerThatGaveWayToItsOldLogComesBackWhenItsVoteIsNeeded; [newcomer-needed](2027-01-07-newcomer-needed.md). A second loss during the joint change itself still stalls. |
+| H4 | Most logs of a shard are lost | fixed | With an operator's word. See [two-emptied-disks](2027-01-07-two-emptied-disks.md). |
+| H5 | An id with millions of rows | open | Not reproduced. docs/runbooks.md already says to raise `recount.memory` or `recount.spill`. |
+| H6 | No seal under load | fixed | Probably the recount's nice value ([seal-on-a-busy-machine](2027-01-07-seal-on-a-busy-machine.md)). Twice, saturated nodes with 2 cores sealed about 25 s after the cut, without injected faults; not repeated on separate machines. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| H7 | A page that is damaged everywhere | fixed | Only the gateway's message that needs the file is refused, after one stop; shown before and after on three nodes. `ClickLeaderTest`; [page-damaged-everywhere](2027-01-07-page-damaged-everywhere.md) |
+| H8 | A verdict run that is lost everywhere | open | Not worked on. |
+| H9 | A leader with slow reads | fixed | See [stuck-leader](2027-01-07-stuck-leader.md). |
+| H10 | A silent data connection | fixed | See [silent-connections](2027-01-07-silent-connections.md). |
+| H11 | Background threads stall a node | open | Not provoked; at saturation no collection stopped a node for over 0.31 s. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| H12 | A part that can't be opened | fixed | Shown on three real nodes with a manifest of mode 000, and passed there after the fix. `ReplicaScrubTest`; [part-that-may-not-be-opened](2027-01-07-part-that-may-not-be-opened.md) |
+| H13 | A founder is lost before the founding | open | Reproduced by a @KnownIssue test in FoundingTest; no fix tried. [founder-lost-before-the-founding](2027-01-07-founder-lost-before-the-founding.md) |
+| H14 | Fifteen minutes of `retry` after a stop | product rule | The wait keeps one bad time server from sealing the future, and `clock --confirm` ends it. |
+| H15 | Network threads as the bottleneck | open | Not tried. |
+| H16 | Slow work on the click loop | open | Not reproduced. |
+| H17 | A round trip of over 0.6 s | attempt failed | Shown at 0.8 s on real nodes. A longer wait for a first answer moved the limit by three quarters and did not remove it; not landed. [long-round-trip](2027-01-07-long-round-trip.md) |
+| H18 | Ten million names, and a crash in a move | open | Neither half was tried. By reading, the crash between a copy and its note leaves one sound file on the data disk, and deleting `SHARD/moving` moves it. |
+| S1 | Certificates can't be revoked | speed or feature | Revoking certificates is a feature. `ShutOutTest` shows that a removed or replaced machine is refused, but a stolen key is not; docs/security.md says so. |
+| S2 | A node that is cut off honours tokens | fixed in part | After an hour; a restart renews it. See [cut-off-node-honours-tokens](2027-01-07-cut-off-node-honours-tokens.md). |
+| S3 | A restore revives tokens | fixed | See [restore-revives-tokens](2027-01-07-restore-revives-tokens.md). |
+| S4 | `admin` without `seen-tokens` | fixed | See [admin-without-its-file](2027-01-07-admin-without-its-file.md). |
+| S5 | No limit on rates | speed or feature | A limit on requests a second would be a feature. Memory and turns are already bounded by token. |
+| S6 | No encryption, and a short key | speed or feature | Encryption would be a feature. The key's length was not worked on. |
+| S7 | What one export can't prove | open | Not worked on. |
+| S8 | 100,000 tokens | fixed | See [limit-of-tokens](2027-01-07-limit-of-tokens.md). |
+| O1 | Changes that can't be explained | fixed in part | Netting is fixed. Causes past 62 days (the export has them) and a restored click's entry that is not `complete` were not worked on. |
+| O2 | Promises that other rows contradict | open | The promises point to the known issues, which is no fix. |
+| O3 | Gaps of over 2 s | open | Kills and isolations cost 0.3 to 0.5 s at light load on 3 and 5 nodes. The gaps at full load were not reproduced. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| O4 | Slow rebuilds at saturation | speed or feature | Not measured again, so the cause is still unknown. docs/internals/fault-tests.md now states it. |
+| O5 | A rule with 500,000 bursts | open | Not worked on. |
+| O6 | An unguarded way back in an upgrade | open | No guard was added; it is a risk for a future format change, stated in docs/internals/formats.md. The way back to 62b83da was not run for this row. |
+| O7 | A replay holds up live clicks | open | Not reproduced; it reads as speed only. |
+| O8 | Frozen zone rules | open | `verify` fails a sound export, shown on a real node by ZoneRulesTest (@KnownIssue); no fix tried. [verify-after-a-change-of-law](2027-01-07-verify-after-a-change-of-law.md) |
+| O9 | Stale pages | fixed | docs/internals/fault-tests.md names the later runs and their missing seal; raft-log.md, consensus.md and the page on scrubbing point to the fixes. "Not mended" in consensus-checks (line 293) is left, as its fix was not confirmed. |
+| T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |
+| T2 | The simulation keeps marks | fixed in part | In part: ForkSchedule puts a machine back unnoticed on the real replicas, and demands every confirmed item and exact seals. IdentitySchedule (lists, which have no rescue) still allows lost entries, and DiskFaults.putBackOldCopy still keeps its marks. |
+| T3 | Totals below zero are excused | open | Not restored. Even allowing a negative total only in windows that the recount corrects fails 2 of 160 schedules (VOID_TAKES_ANOTHER_CLICK). |
+| T4 | `MendAudit` excuses mends | open | In part: `WrongStateTest` now excuses only the planted replica, not its node. A needless `counts` mend fails `LedgerAudit` anyway (by reading). The excuse after damage is unchanged. |
+| T5 | Failures after a bad disk are excused | fixed | Excuses end once the disk is sound; full and faltering disks no longer lift the check of checkpoints. [loosened-simulation](2027-01-07-loosened-simulation.md) |
+| T6 | Carried files are not awaited | fixed | Named carried files were awaited with their checkpoint; the audit now also awaits those named later. Same file. |
+| T7 | `ENTRIES_EQUAL_RECOUNT` was loosened | fixed | `EntriesNeverChange` is byte for byte as before b3d754f. `NettedVerdictsTest`; [netted-verdicts](2027-01-07-netted-verdicts.md) |
+| T8 | A scenario was dropped | fixed | ClockTest.allClocksLeapAndTheStampsStayTrue records a history with all clocks 25 h ahead, on a cluster that is not local, under every rule. |
+| T9 | Changes that followed failures | not a bug | By reading the four commits: the wait makes the old disk really old; the counts come from the archive's rows while the 303 clicks and their cost stay fixed; the 5 s are for a heartbeat; the damage is the test's own flip. The failover bound's later start was not re-examined. |
+| T10 | Tests skipped by the environment | fixed | .ci/run ends with .ci/list-skipped, which names each skipped test and why. It does not fail the build. |
+| T11 | Never under real faults | open | Partly done: six recorded runs had rules, tokens, top ads, hours, days, up to six days and seven nodes under real faults, outside CI. Backups, zones and torn blocks remain. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| T12 | Long runs of older code | open | After the last changes to logs and checkpoints, 20,000 new schedules of consensus ran, and 2 failed. See [checkpoint-lacks-a-file](2027-01-07-checkpoint-lacks-a-file.md). |
+| T13 | Mutants of `verify` | open | Not worked on. |
+| T14 | Times are not asserted | speed or feature | Tests assert no speed, by rule; failover times are asserted in simulated time. Measured: 8,678 writes under faults all ended within 4.8 s. The full-size runs need machines. |
+| D1 | A day may never seal | fixed in part | The exception is narrowed to a replica that ran alone, not deleted. |
+| D2 | A copied wrong state stays | fixed in part | As D1. |
+| D3 | Outvoted replicas halt | fixed in part | In part, as H2 and W7. |
+| D4 | The second checksum | open | As W8. |
+| D5 | Rebuilt runs are not compared | fixed in part | In part, also for K59's runs: rebuilt and merged runs are made twice on their replica (`RunVerdictStoreTest`). They are still not compared between replicas, which needs a new format. |
+| D6 | Netted entries | fixed | The exception is gone from docs/promises.md. Netting remains only for batches of format version 1. |
+| D7 | Figures below zero | open | As W4. |
+| D8 | A machine put back, and 2 s of marks | fixed in part | As L2. The 2 s window of marks is not closed (not tried), but the rescue doesn't depend on marks. `hard-case-image` was not run again. |
+| D9 | A fabricated cluster's mend | not a bug | By reading: the fabricated past really lacks those voids' histories (RealDays writes none), so the mend is true. Only the benchmark's rig makes such a cluster. |
