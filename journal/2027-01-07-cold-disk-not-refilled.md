@@ -49,4 +49,4 @@ its successor keeps its other assertions, and demands the file.
 After the last change to recovery, the usual 1,000 whole-system schedules and 1,000 new ones (seeds from 7,002,000) passed. 2,000 more had passed before that change.
 
 **The check's script** replaces a cold disk and waits for a healthy status. Since [cold disks are labelled](2027-01-07-day-moves-under-the-mount.md), the files are fetched but `status` asks for the new disk's folder,
-so the script needs that one `mkdir`.
+so the script needs that one `mkdir`. With it, it passes.

@@ -30,7 +30,7 @@ class ConsensusSimulationTest {
 
     @Test
     @KnownIssue(failsWith = "part-5.part is damaged")
-    void aPartIsNeverDeletedUnderItsReplica() {
+    void aCheckpointNamesNoAbsentPart() {
         assertPasses(5_007_178);
     }
 
