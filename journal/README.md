@@ -54,6 +54,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A new leader counted the dead (K2)](2027-01-07-dead-voters-counted.md)
 - [The API's description was wrong, and `local up` returned too early](2027-01-07-description-and-local-up.md)
 - [A download made its own health check late, and was restarted for ever](2027-01-07-download-restarted-for-ever.md)
+- [An emptied node can still be called healthy too soon (open)](2027-01-07-emptied-node-healthy-too-soon.md)
 - [Sound nodes ran out of heap while another rebuilt (K42)](2027-01-07-entries-fill-the-heap.md)
 - [The manual's senders believed a proxy (K19, M10)](2027-01-07-examples-believed-a-proxy.md)
 - [`export` asked one damaged replica seven times](2027-01-07-export-from-one-replica.md)
@@ -175,6 +176,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
 - [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
+- [Survivors on both sides of a seal stop all sealing (open)](2027-01-07-survivors-on-both-sides-of-a-seal.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
 - [Two emptied disks of three left an intact survivor unused](2027-01-07-two-emptied-disks.md)
