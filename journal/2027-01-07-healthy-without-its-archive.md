@@ -13,3 +13,6 @@
 **A wrong guess.** A first test, in the simulation, passed without the fix. Probably the replica copied a checkpoint there, with all the files.
 
 **Test.** `EmptiedNodeTest`.
+
+**A race in the test.** It once failed for lack of segment 30, and I first marked the bug as still open. But the test took the first 30 files that it saw, which arrive in any order, and compared them with
+the lowest 30 afterwards. It now names segments 0 to 29.

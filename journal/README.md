@@ -54,7 +54,6 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A new leader counted the dead (K2)](2027-01-07-dead-voters-counted.md)
 - [The API's description was wrong, and `local up` returned too early](2027-01-07-description-and-local-up.md)
 - [A download made its own health check late, and was restarted for ever](2027-01-07-download-restarted-for-ever.md)
-- [An emptied node can still be called healthy too soon (open)](2027-01-07-emptied-node-healthy-too-soon.md)
 - [Sound nodes ran out of heap while another rebuilt (K42)](2027-01-07-entries-fill-the-heap.md)
 - [The manual's senders believed a proxy (K19, M10)](2027-01-07-examples-believed-a-proxy.md)
 - [`export` asked one damaged replica seven times](2027-01-07-export-from-one-replica.md)

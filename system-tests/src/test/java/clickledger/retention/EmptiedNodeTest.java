@@ -8,14 +8,15 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
 import clickledger.support.EmbeddedCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,6 @@ class EmptiedNodeTest {
     private static final int ROWS = 1000;
 
     @Test
-    @KnownIssue(failsWith = "the archive of a node that is called healthy", isRace = true)
     void itIsNotHealthyBeforeItHasItsArchiveAgain(@TempDir Path folder) throws IOException {
         Map<String, String> settings = Map.of("shards", "1", "segment.rows", "" + ROWS);
         try (EmbeddedCluster cluster = new EmbeddedCluster(folder, NOON, settings, Node.Environment.REAL)) {
@@ -40,17 +40,17 @@ class EmptiedNodeTest {
                 }
             }
             Path data = cluster.config(3).dataDir();
-            soon().until(() -> segmentsIn(data).size() >= SEGMENTS);
-            List<String> segments = segmentsIn(data);
+            List<String> segments = IntStream.range(0, SEGMENTS)
+                    .mapToObj(number -> String.format(Locale.ROOT, "attempts-click-0-%010d", number))
+                    .toList();
+            soon().until(() -> segmentsIn(data).containsAll(segments));
             cluster.stop(3);
             Disks.empty(data);
             cluster.start(3);
 
             soon().until(() -> client.get("/v1/health").get("healthy").booleanValue());
 
-            assertThat(segmentsIn(data))
-                    .as("the archive of a node that is called healthy")
-                    .containsAll(segments);
+            assertThat(segmentsIn(data)).containsAll(segments);
         }
     }
 
@@ -61,7 +61,6 @@ class EmptiedNodeTest {
                     .map(name -> name.substring(0, name.lastIndexOf('-')))
                     .distinct()
                     .sorted()
-                    .limit(SEGMENTS)
                     .toList();
         }
     }
