@@ -37,6 +37,7 @@ class AbsentFilesTest {
     private Inspector inspector;
     private Node first;
     private Node third;
+    private boolean readsAtOpening;
 
     @BeforeEach
     void writeTheDaysOnThreeNodes() {
@@ -254,6 +255,33 @@ class AbsentFilesTest {
         assertThat(scheduler.runUntil(hasCopied, 400_000)).isTrue();
     }
 
+    /** A replica that doesn't run tells nobody who the voters are. */
+    @Test
+    void aCopyWaitsForAVoterThoughNoReplicaInReachRuns() {
+        readsAtOpening = true;
+        third.crash();
+        for (int number = NUMBERS; number < NUMBERS + 100; number++) {
+            inspector.ask(SHARD, new NumberList.Add(number, 1000));
+        }
+        scheduler.runFor(3000);
+        world.nodes().forEach(Node::crash);
+        String path = SHARD + "/files/numbers-" + (FILES + 2) + FileStore.ARCHIVE_SUFFIX;
+        first.dataDisk().flipBit(path);
+        byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
+        first.start();
+        third.start();
+
+        await(() -> third.dataDisk().exists(path.replace("-" + (FILES + 2), "-" + FILES)));
+        scheduler.runFor(30_000);
+        assertThat(third.dataDisk().peek(SHARD + "/checkpoint"))
+                .as("the checkpoint while the file's only holder is away")
+                .isEqualTo(own);
+
+        world.node(2).start();
+        await(third::ready);
+        assertThat(replica(third).disk().isWhole()).isTrue();
+    }
+
     @Test
     void aFileThatAStartRepairsIsReported() throws IOException {
         first.crash();
@@ -290,10 +318,13 @@ class AbsentFilesTest {
 
     private void writeTheDays(int nodes) {
         scheduler = new Scheduler(1);
-        world = Product.worldOfLists(
-                scheduler,
-                nodes,
-                (context, checkpoint) -> new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX));
+        world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
+            NumberList list = new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX);
+            if (readsAtOpening && checkpoint != null) {
+                list.load(checkpoint.files());
+            }
+            return list;
+        });
         inspector = new Inspector(world);
         first = world.node(1);
         third = world.node(3);

@@ -2,7 +2,6 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,13 +28,11 @@ class ConsensusSimulationTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "part-5.part is damaged")
     void aCheckpointNamesNoAbsentPart() {
         assertPasses(5_007_178);
     }
 
     @Test
-    @KnownIssue(failsWith = "a checkpoint names the absent")
     void aCheckpointNamesNoAbsentFile() {
         assertPasses(5_019_039);
     }

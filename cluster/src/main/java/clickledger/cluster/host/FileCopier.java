@@ -108,13 +108,15 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                 .toList();
     }
 
-    /** The other nodes that any replica in reach takes for voters. */
-    List<Integer> otherVoters() {
-        return votersHeardOf()
-                .flatMap(List::stream)
-                .filter(node -> node != services.self())
-                .distinct()
-                .toList();
+    /**
+     * Whether these are all the other nodes that this replica or any in reach takes for voters. Only a running replica tells its
+     * voters, so with none in reach it says no: its own may be unknown, or out of date.
+     */
+    boolean areAllOtherVoters(Set<Integer> nodes, List<Integer> ownVoters) {
+        List<Integer> heardOf = votersHeardOf().flatMap(List::stream).toList();
+        return !heardOf.isEmpty()
+                && Stream.concat(heardOf.stream(), ownVoters.stream())
+                        .allMatch(node -> node == services.self() || nodes.contains(node));
     }
 
     /** Whether this node has a place among the voters, so that no other replica goes once it serves. */

@@ -536,7 +536,8 @@ final class Recovery {
                 }
                 long sinceMs = stuckSinceMs.orElse(loop.elapsedMs());
                 stuckSinceMs = OptionalLong.of(sinceMs);
-                return lackingAll.containsAll(copier.otherVoters()) || loop.elapsedMs() - sinceMs >= PATIENCE_MS;
+                return copier.areAllOtherVoters(lackingAll, member.status().voterNodes())
+                        || loop.elapsedMs() - sinceMs >= PATIENCE_MS;
             });
         }
 
