@@ -1,12 +1,14 @@
-# The command that `status` advises stops the replicas from following the nodes (open)
+# The command that `status` advises stopped the replicas from following the nodes
 
 **Found by** the independent check of the fixes, made by a model.
 
-**How it shows.** With six nodes and three replicas, `status` advises `nodes replicas 5`. After that a seventh node leaves the replicas at 5, so three lost nodes can stop a shard, and `status` advises again.
-From five nodes the same steps give 7.
+**How it showed.** With six nodes and three replicas, `status` advises `nodes replicas 5`. After that a seventh node left the replicas at 5, so three lost nodes could stop a shard.
 
-**Cause.** `RosterChange.SetReplicas` takes every number but one replica on each node for the operator's own choice. With an even number of nodes the advice, `Tolerance.replicasForAnyMinority`, is one less.
+**Cause.** Every number but one replica on each node was taken for the operator's own choice. With an even number of nodes the advice is one less.
 
-**Not fixed.** No fix has been tried, for lack of time.
+**Fix.** A raise to the advised number follows the nodes too. The same command with no raise is a choice, since a refused growth asks for just that. A repeat after a lost answer must not turn the one into the other, so
+`Sizing.asked` notes the raise until the nodes next change. If that change needs a choice, the number that was asked for stays.
 
-**Test.** `MinorityTest.theReplicasFollowTheNodesAfterTheAdvisedCommand`, expected to fail.
+**What lost.** Letting the advised number always follow: no command would be left to keep 3 replicas on four nodes. A new option for that would have been a feature.
+
+**Tests.** `MinorityTest.theReplicasFollowTheNodesAfterTheAdvisedCommand`, which failed before, and `SizingTest.theAdvisedNumberFollows…`.

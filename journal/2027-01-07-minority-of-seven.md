@@ -14,7 +14,7 @@ raises it, so an existing cluster is told after the upgrade.
 nodes with three replicas, a cluster grown from one node kept one, growth skipped the check of zones, and after adding a node in place of a dead one, the dead one could not be removed. Now every change of the roster goes through `Sizing`, and
 a removal undoes a raise. Dead nodes still count, since they may come back. The roster notes whether the number was chosen, which needs format version 2.
 
-**Zones.** The manual once promised any minority of zones. That was never so: five replicas in seven zones fall with three of them, and two of five zones may hold four of seven nodes. `status` now says how many zones may go.
+**Zones.** The manual once promised any minority of zones. That was never so: five replicas in seven zones fall with three of them, and two of five zones may hold four of seven nodes. `status` now says how many zones may go, and [a later fix](2027-01-07-fifth-node-gives-up-a-zone.md) made the promise true.
 
 **The large zone has no fix.** To serve without zone a, the nodes b and c must be a quorum. To serve without any three nodes, four nodes of a must be one. Those two have no node in common, so both could
 confirm different histories. From seven nodes on, where the default has changed, creation therefore refuses such zones until `replicas` is set, and explains both choices. `zone_minority.py` assumes that `init`

@@ -97,7 +97,7 @@ public record ClusterDefinition(
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));
         if (settings.find(Setting.REPLICAS).isEmpty()) {
-            requireNoZoneSacrificed(spec, founders, replicas);
+            requireNoZoneSacrificed(founders, replicas);
         }
         return new ClusterDefinition(
                 spec,
@@ -110,14 +110,13 @@ public record ClusterDefinition(
                 FormatVersion.newest());
     }
 
-    private static void requireNoZoneSacrificed(ClusterSpec spec, List<Member> founders, int replicas) {
-        Tolerance.sacrificedZone(replicas, count -> Tolerance.of(spec, founders, count))
-                .ifPresent(zone -> {
-                    throw new ConfigException("zone " + zone + " is too large. Even out the zones, or choose:"
-                            + " --set replicas=" + replicas + " survives any " + replicas / 2
-                            + " nodes but not that zone,"
-                            + " and --set replicas=3 survives any one zone");
-                });
+    private static void requireNoZoneSacrificed(List<Member> founders, int replicas) {
+        Tolerance.sacrificedZones(founders, replicas).ifPresent(zones -> {
+            throw new ConfigException(zones + (zones.startsWith("zones") ? " are" : " is")
+                    + " too large. Even out the zones, or choose: --set replicas=" + replicas + " survives any "
+                    + replicas / 2 + " nodes but not " + zones + ", and --set replicas="
+                    + Tolerance.replicasForAnyMinorityOfZones(founders) + " survives any minority of the zones");
+        });
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */

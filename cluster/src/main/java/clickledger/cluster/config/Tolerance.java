@@ -5,8 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What may be destroyed while every shard keeps a majority of its replicas.
@@ -50,11 +51,32 @@ public record Tolerance(int anyNodes, int ofNodes, int anyZones, List<String> vi
         return new Tolerance(anyNodes, members.size(), anyZones, vitalZones);
     }
 
-    /** Where one zone has about half of the nodes, no choice survives both that zone and any minority of the nodes. */
-    public static Optional<String> sacrificedZone(int replicas, IntFunction<Tolerance> byReplicas) {
-        return replicas > 5 && byReplicas.apply(3).vitalZones().isEmpty()
-                ? byReplicas.apply(replicas).vitalZones().stream().findFirst()
-                : Optional.empty();
+    /**
+     * The minority of the zones that would hold half of a shard's replicas or more, however evenly those are spread, as "zone a" or
+     * "zones a and b". With the replicas for any minority of the nodes, no other number survives both.
+     */
+    public static Optional<String> sacrificedZones(List<Member> members, int replicas) {
+        Map<String, Long> sizes =
+                members.stream().collect(Collectors.groupingBy(Member::zone, TreeMap::new, Collectors.counting()));
+        List<String> largestFirst = sizes.keySet().stream()
+                .sorted(Comparator.comparing(sizes::get, Comparator.reverseOrder()))
+                .toList();
+        List<String> minority = largestFirst.subList(0, (sizes.size() - 1) / 2);
+        long held = IntStream.range(0, members.size())
+                .boxed()
+                .flatMap(round -> largestFirst.stream().filter(zone -> sizes.getOrDefault(zone, 0L) > round))
+                .limit(replicas)
+                .filter(minority::contains)
+                .count();
+        return 2 * held < replicas
+                ? Optional.empty()
+                : Optional.of((minority.size() == 1 ? "zone " : "zones ") + String.join(" and ", minority));
+    }
+
+    /** The fewest replicas that survive any minority of the zones. */
+    public static int replicasForAnyMinorityOfZones(List<Member> members) {
+        return replicasForAnyMinority(
+                (int) members.stream().map(Member::zone).distinct().count());
     }
 
     /** To follow "survives". */

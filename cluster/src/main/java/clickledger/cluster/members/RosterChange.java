@@ -93,9 +93,8 @@ public sealed interface RosterChange extends Request<Roster> {
     record SetReplicas(int replicas) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            // One on each node is what growth would have given, so it undoes an earlier choice.
-            boolean chosen = replicas != Roster.staying(roster.seats()).size();
-            return next(roster, replicas, roster.seats(), roster.sizing() == null ? null : Sizing.at(replicas, chosen));
+            Sizing sizing = roster.sizing();
+            return next(roster, replicas, roster.seats(), sizing == null ? null : sizing.set(replicas, roster));
         }
     }
 

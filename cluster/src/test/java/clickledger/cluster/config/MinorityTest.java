@@ -9,7 +9,6 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.Sizing;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,7 +50,6 @@ class MinorityTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the fifth node was not refused")
     void aFifthNodeThatMakesAZoneTooLargeNeedsAChoice() {
         Roster four = add(withThreeReplicasNotChosen("abc"), "a");
         assertThat(survives(four)).endsWith("or of any one zone");
@@ -65,7 +63,6 @@ class MinorityTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the replicas on seven nodes")
     void theReplicasFollowTheNodesAfterTheAdvisedCommand() {
         Roster six = withThreeReplicasNotChosen("abcdef");
         assertThat(survives(six)).endsWith("run: clickledger nodes replicas 5");
@@ -85,7 +82,7 @@ class MinorityTest {
                 first.seats(),
                 first.targets(),
                 first.formatVersion(),
-                new Sizing(false, 3, 3));
+                new Sizing(false, 3, 3, false));
     }
 
     private static Roster add(Roster roster, String zone) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
@@ -13,6 +14,7 @@ import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,9 @@ class SizingTest {
                         .filter(seat -> seat.duty() == Duty.ACTIVE)
                         .count();
                 assertThat(tolerance().anyNodes()).as("seed %d", seed).isGreaterThanOrEqualTo((int) (active - 1) / 2);
+                if (active == roster.seats().size()) {
+                    assertThat(tolerance().anyZones()).as("seed %d", seed).isGreaterThanOrEqualTo(minorityOfZones());
+                }
             }
         }
     }
@@ -92,6 +97,60 @@ class SizingTest {
         make(new RosterChange.SetReplicas(9));
         add("k");
         assertThat(tolerance().anyZones()).isEqualTo(4);
+    }
+
+    @Test
+    void soDoesARemovalOrAChangeOfZone() {
+        found("aabbc", false);
+        assertThatThrownBy(() -> make(new RosterChange.Readdress(3, "host3:1", "", "a", null)))
+                .hasMessageContaining("not survive zone a");
+        add("a");
+        assertThatThrownBy(() -> make(new RosterChange.Assign(3, Duty.LEAVING)))
+                .hasMessageContainingAll("not survive zone a", "With 3", "nodes replicas 5");
+
+        make(new RosterChange.SetReplicas(5));
+        make(new RosterChange.Assign(3, Duty.LEAVING));
+        assertThat(tolerance().vitalZones()).containsExactly("a");
+    }
+
+    @Test
+    void theAdvisedNumberFollowsTheNodesThoughItIsRepeatedAndStaysWhereAChoiceIsNeeded() {
+        for (String seventh : List.of("b", "a")) {
+            found("aaabcd", false);
+            make(new RosterChange.SetReplicas(3));
+            make(new RosterChange.SetReplicas(5));
+            add(seventh);
+            assertThat(roster.replicas()).isEqualTo(seventh.equals("b") ? 7 : 5);
+            assertThat(tolerance().vitalZones()).isEmpty();
+        }
+    }
+
+    /** It is refused only if no number of replicas survives both. */
+    @Test
+    void aNewClusterSurvivesAnyMinorityOfItsZonesToo() {
+        Random random = new Random(1);
+        for (int turn = 0; turn < 1000; turn++) {
+            String zones = random.ints(3 + random.nextInt(8), 'a', 'b' + random.nextInt(10))
+                    .mapToObj(Character::toString)
+                    .collect(Collectors.joining());
+            try {
+                found(zones, false);
+                assertThat(tolerance().anyZones()).as(zones).isGreaterThanOrEqualTo(minorityOfZones());
+            } catch (ConfigException _) {
+                found("abcdefghij".substring(0, zones.length()), true);
+                for (int id = 1; id <= zones.length(); id++) {
+                    make(new RosterChange.Readdress(id, "host" + id + ":1", "", zones.substring(id - 1, id), null));
+                }
+                for (int replicas = roster.replicas(); replicas <= zones.length(); replicas++) {
+                    make(new RosterChange.SetReplicas(replicas));
+                    assertThat(tolerance().anyZones()).as(zones).isLessThan(minorityOfZones());
+                }
+            }
+        }
+    }
+
+    private int minorityOfZones() {
+        return (int) (roster.members().stream().map(Member::zone).distinct().count() - 1) / 2;
     }
 
     private void found(String zones, boolean chosen) {
