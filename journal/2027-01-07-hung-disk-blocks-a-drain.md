@@ -10,6 +10,6 @@
 
 **What lost.** Excusing any voter that stores nothing. A newcomer stops storing too when its backlog is full, in the middle of its copy.
 
-**What remains.** A leader that has restarted since the disk hung never heard that voter serve, and waits. Stop the hung node. A replica that is to move onto the hung node waits, as it would for a dead one.
+**What remains.** [A later leader](2027-01-07-new-leader-waits-for-a-hung-voter.md) took a second fix. A replica that is to move onto the hung node waits, as it would for a dead one.
 
 **Test.** `MembershipTest.aHungDiskHoldsUpAnotherNodesDrain…` in the simulation.

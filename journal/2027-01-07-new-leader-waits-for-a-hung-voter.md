@@ -1,12 +1,11 @@
-# A drain waits for a hung voter once the lead is with a newer replica (open)
+# A drain waited for a hung voter once the lead was with a newer replica
 
 **Found by** the independent check of the fixes, made by a model.
 
-**How it shows.** Node 3's data disk hangs. A node is added and node 1 is drained, which [works](2027-01-07-hung-disk-blocks-a-drain.md). Another is added and node 2 is drained, which stands still: after 120 s
-every shard still had four voters. With node 3 dead instead, it ends in under 30 s.
+**How it showed.** Node 3's data disk hung. A node was added and node 1 drained, which [worked](2027-01-07-hung-disk-blocks-a-drain.md). Another was added and node 2 drained, which stood still.
 
-**Cause.** A leader excuses a voter that stores nothing only if it has itself heard that voter serve (`Membership.veterans`, kept in memory). A replica that began after the hang never has.
+**Cause.** A leader excused a voter that stores nothing only if it had itself heard that voter serve. A replica that began after the hang never had.
 
-**Not fixed.** No fix has been tried, for lack of time.
+**Fix.** The voter says so itself, by a flag in each of its letters: it has served, or has stood still for 10 s. The leader remembers nothing. 62b83da masks the flags that it knows, so the format is the same. A hung voter of that release is waited for, as it was then.
 
-**Test.** `MembershipTest.aHungDiskHoldsUpNoDrainUnderALeaderThatCameLater` in the simulation, expected to fail.
+**Test.** `MembershipTest.aHungDiskHoldsUpNoDrainUnderALeaderThatCameLater` in the simulation, which failed before.

@@ -9,6 +9,6 @@
 **Fix.** It counts only if the node hears no majority of the nodes, or no click shard's leader. A replica that has restarted can't serve without a leader, so after its node's first minute that is excused too.
 Within the minute it is not, since scripts take "ready" after a start to mean that all shards work.
 
-**Cost.** A node that hears most nodes, but not one shard's leader, stays listed and answers that shard's items with `retry`.
+**Cost.** A node that hears most nodes, but not one shard's leader, stayed listed, until [a second fix](2027-01-07-ready-though-cut-off.md).
 
 **Test.** `ReadyTest`.

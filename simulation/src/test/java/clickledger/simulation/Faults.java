@@ -95,9 +95,12 @@ final class Faults {
         world.network().setTrouble(few && scheduler.chance(0.5) ? 0 : pick(List.of(0.0, 0.002, 0.02, 0.1)));
         usualLengthMs = pick(List.of(2500, 2500, 500));
         int longestGapMs = pick(List.of(600, 2000, 5000));
-        Stream.<Runnable>of(this::silenceDataLanes, this::stickLoop, () -> disks.changeColdDisk(anyNode()))
-                .filter(_ -> scheduler.chance(few ? 0.12 : 0.35))
+        Stream.<Runnable>of(this::silenceDataLanes, this::stickLoop)
+                .filter(_ -> scheduler.chance(few ? 0.12 : 0.6))
                 .forEach(sicknesses::add);
+        if (scheduler.chance(few ? 0.12 : 0.35)) {
+            sicknesses.add(() -> disks.changeColdDisk(anyNode()));
+        }
         strike(mix, longestGapMs);
         strike(sicknesses, SICKNESS_RARITY * longestGapMs);
         disks.watch();

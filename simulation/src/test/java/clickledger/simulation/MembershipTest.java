@@ -13,12 +13,12 @@ import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A voter counts only for what it has shown, and a majority finds itself after any change of the nodes. */
@@ -176,7 +176,6 @@ class MembershipTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the second drain has ended")
     void aHungDiskHoldsUpNoDrainUnderALeaderThatCameLater() {
         found(3);
         Group group = world.group(SHARD);
@@ -204,6 +203,56 @@ class MembershipTest {
         assertThat(scheduler.runUntil(() -> holdsNoReplica(second), Inspector.PATIENCE_MS))
                 .as(() -> "the second drain has ended: " + group)
                 .isTrue();
+    }
+
+    @Test
+    void aShardThatMustWaitForADeadNodeHoldsUpNoOther() {
+        found(3);
+        for (int more = 0; more < 2; more++) {
+            enlist().start();
+            await(() -> world.agreesOnRoster() && world.groups().stream().allMatch(Group::isPlaced));
+        }
+        Roster before = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
+        int[] pair = deadAndDrained(before);
+        world.node(pair[0]).crash();
+        scheduler.runFor(5000);
+        Roster after = inspector.ask(ShardId.CONTROL, new RosterChange.Assign(pair[1], Roster.Duty.DRAINED));
+        // A new leader of the control shard has yet to learn each shard's voters.
+        Node control = world.group(ShardId.CONTROL).leaders().getFirst().node();
+        control.crash();
+        control.start();
+
+        List<Boolean> stuck = movesOnto(pair[0], before, after);
+        await(() -> IntStream.range(0, stuck.size())
+                .allMatch(i -> stuck.get(i)
+                        || world.group(after.targets().get(i).shard())
+                                .on(pair[1])
+                                .report()
+                                .isEmpty()));
+    }
+
+    /** Two nodes, such that the first shard to move onto the dead one comes before a shard that has it already, and must move too. */
+    private static int[] deadAndDrained(Roster before) {
+        for (int drained = 1; drained <= 5; drained++) {
+            Roster after = new RosterChange.Assign(drained, Roster.Duty.DRAINED).applyTo(before);
+            for (int dead = 1; dead <= 5; dead++) {
+                int first = movesOnto(dead, before, after).indexOf(true);
+                for (int i = first + 1; first >= 0 && i < after.targets().size(); i++) {
+                    if (before.targets().get(i).nodes().containsAll(List.of(dead, drained))
+                            && after.targets().get(i).nodes().contains(dead)) {
+                        return new int[] {dead, drained};
+                    }
+                }
+            }
+        }
+        throw new AssertionError("no such nodes in " + before);
+    }
+
+    private static List<Boolean> movesOnto(int node, Roster before, Roster after) {
+        return IntStream.range(0, after.targets().size())
+                .mapToObj(i -> after.targets().get(i).nodes().contains(node)
+                        && !before.targets().get(i).nodes().contains(node))
+                .toList();
     }
 
     private boolean holdsNoReplica(int node) {

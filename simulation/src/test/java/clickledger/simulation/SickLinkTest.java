@@ -90,6 +90,35 @@ class SickLinkTest {
     }
 
     @Test
+    void aNodeKnowsThatItIsCutOffFromALeaderWhomTheOthersFollow() {
+        Node apart = others.getFirst();
+        world.network().cut(apart.id(), sick.id());
+        world.network().cut(sick.id(), apart.id());
+        writeFor(10_000, SHARD);
+        assertThat(world.nodes())
+                .filteredOn(node -> node.cutOffFrom().contains(SHARD))
+                .containsExactly(apart);
+
+        world.network().heal();
+        writeFor(2000, SHARD);
+        assertThat(world.nodes()).allMatch(node -> node.cutOffFrom().isEmpty());
+    }
+
+    @Test
+    void aShardThatHasNoLeaderAnywhereCutsNobodyOff() {
+        writeFor(2000, SHARD);
+        sick.crash();
+        world.network().silenceDataLane(others.getFirst().id(), others.getLast().id());
+        world.network().silenceDataLane(others.getLast().id(), others.getFirst().id());
+
+        assertThat(scheduler.runUntil(
+                        () -> others.stream()
+                                .anyMatch(node -> !node.cutOffFrom().isEmpty()),
+                        20_000))
+                .isFalse();
+    }
+
+    @Test
     void aReplicaWhoseLoopSticksBeforeItServesKeepsNoLead() {
         Node starting = others.getFirst();
         Member replica = world.group(SHARD).on(starting.id());

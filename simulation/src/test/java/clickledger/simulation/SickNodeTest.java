@@ -8,7 +8,10 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +23,7 @@ class SickNodeTest {
     private static final long SICK_MS = 60_000;
 
     private final Scheduler scheduler = new Scheduler(1);
+    private final Set<Long> terms = new HashSet<>();
     private World world;
     private int added;
 
@@ -65,11 +69,43 @@ class SickNodeTest {
         found(3);
         scheduler.runFor(30_000);
         silenceDataFrom(leader());
-        int before = world.group(SHARD).termsWithALeader();
+        noteTerms();
+        int before = terms.size();
         writeFor(600_000);
 
         // Without the growing wait there are two elections every 27 s.
-        assertThat(world.group(SHARD).termsWithALeader() - before).isBetween(3, 20);
+        assertThat(terms.size() - before).isBetween(3, 20);
+    }
+
+    /** No read takes long enough to be a stall. */
+    @Test
+    void aNodeWhoseDiskIsAlwaysSlowLeadsNothingUntilItIsQuickAgain() {
+        found(3);
+        scheduler.runFor(30_000);
+        Node sick = leader();
+        sick.setDiskDelay(400);
+        scheduler.runFor(20_000);
+        assertThat(scheduler.runUntil(() -> leadsAny(sick), SICK_MS)).isFalse();
+
+        sick.setDiskDelay(0);
+        assertThat(scheduler.runUntil(() -> leadsAny(sick), SICK_MS)).isTrue();
+    }
+
+    @Test
+    void whereAllDisksAreSlowALeaderStaysUnlessItSticks() {
+        found(3);
+        scheduler.runFor(30_000);
+        // Two writes in a row take less than a stall.
+        world.nodes().forEach(node -> node.setDiskDelay(210));
+        // One node may notice a moment before the others.
+        scheduler.runFor(10_000);
+        long term = term();
+        scheduler.runFor(SICK_MS);
+        assertThat(term()).isEqualTo(term);
+
+        leader().stickLoop(SHARD, SICK_MS);
+        scheduler.runFor(3500);
+        assertThat(confirmsWithin(1000)).isTrue();
     }
 
     @Test
@@ -143,19 +179,37 @@ class SickNodeTest {
         return world.group(SHARD).leaders().getFirst().node();
     }
 
+    private boolean leadsAny(Node node) {
+        return world.groups().stream().anyMatch(group -> group.on(node.id()).believesItLeads());
+    }
+
     private long term() {
         return world.group(SHARD).on(1).report().orElseThrow().term();
     }
 
+    /** Terms follow the clock, so they are counted one by one, whether they get a leader or not. */
+    private void noteTerms() {
+        world.nodes().forEach(node -> world.group(SHARD).on(node.id()).term().ifPresent(terms::add));
+    }
+
+    private void runUntil(BooleanSupplier condition, long timeoutMs) {
+        scheduler.runUntil(
+                () -> {
+                    noteTerms();
+                    return condition.getAsBoolean();
+                },
+                timeoutMs);
+    }
+
     private void writeFor(long durationMs) {
-        for (long endMs = scheduler.nowMs() + durationMs; scheduler.nowMs() < endMs; scheduler.runFor(300)) {
+        for (long endMs = scheduler.nowMs() + durationMs; scheduler.nowMs() < endMs; runUntil(() -> false, 300)) {
             confirmsWithin(1000);
         }
     }
 
     private boolean confirmsWithin(long timeoutMs) {
         CompletableFuture<?> write = world.outside().callLeader(SHARD, new NumberList.Add(added++, 0), timeoutMs);
-        scheduler.runUntil(write::isDone, 2 * timeoutMs);
+        runUntil(write::isDone, 2 * timeoutMs);
         return write.state() == CompletableFuture.State.SUCCESS;
     }
 }

@@ -36,15 +36,15 @@ class MembershipTest {
             cluster.store("/v1/clicks", clicks);
 
             nodes("add", "--no-wait");
-            nodes("drain", "4", "--no-wait");
-            nodes("add", "--no-wait");
-            assertThat(replicasOn(nodes("resume", "4"), 5))
+            assertThat(replicasOn(nodes("add"), 5))
                     .as("five nodes get five replicas")
                     .isEqualTo(7);
             assertThat(run("drain", "5").err()).contains("5 replicas need as many active nodes");
             assertThat(replicasOn(nodes("replicas", "3"), 5)).isBetween(4L, 5L);
             assertThat(Command.run(directory, "status").out())
                     .contains("any 1 of 5 nodes", "clickledger nodes replicas 5");
+            assertThat(replicasOn(nodes("replicas", "5"), 5)).isEqualTo(7);
+            nodes("replicas", "3");
 
             assertThat(replicasOn(nodes("drain", "2"), 2)).isZero();
             cluster.local().node(3).kill();
@@ -60,6 +60,18 @@ class MembershipTest {
             cluster.startAll();
             cluster.setClock(Instant.parse("2027-01-06T07:00:00Z"));
             assertThat(cluster.awaitSeal("2027-01-05").get("clicks").intValue()).isEqualTo(CLICKS);
+        }
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void theReplicasRiseOnceANodeThatWasDrainedDuringTheGrowthIsResumed() throws IOException {
+        try (var _ = new ManualCluster(directory, NOW, Map.of())) {
+            nodes("add", "--no-wait");
+            nodes("drain", "4", "--no-wait");
+            nodes("add", "--no-wait");
+
+            assertThat(replicasOn(nodes("resume", "4"), 5)).isEqualTo(7);
         }
     }
 

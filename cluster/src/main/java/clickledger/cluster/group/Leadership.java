@@ -140,6 +140,10 @@ public final class Leadership {
                 .toList();
     }
 
+    public boolean readsSlowly(MemberId member) {
+        return lastHeard(member).filter(last -> last.fitness().readsSlowly()).isPresent();
+    }
+
     /** Whether a commit would need a voter whose disk is at the reserve, because too few of the others store entries. */
     public boolean quorumLacksRoom(boolean ownDiskLow) {
         Predicate<MemberId> low = voter -> voter.equals(raft.self())
@@ -176,6 +180,14 @@ public final class Leadership {
     boolean stores(MemberId member) {
         return member.equals(raft.self())
                 || followers().anyMatch(follower -> follower.id().equals(member) && stores(follower));
+    }
+
+    /** Whether it stores nothing, and says that no copy of files is the reason. */
+    boolean isSick(MemberId member) {
+        return !stores(member)
+                && lastHeard(member)
+                        .filter(last -> last.fitness().pastCopying())
+                        .isPresent();
     }
 
     /**

@@ -59,8 +59,10 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
         ByteWriter out = new ByteWriter(64 * letters.size());
         List<byte[]> payloads = new ArrayList<>();
         for (Letter letter : letters) {
-            int flags =
-                    (letter.fitness().fitToLead() ? 1 : 0) | (letter.fitness().diskLow() ? 2 : 0);
+            int flags = (letter.fitness().fitToLead() ? 1 : 0)
+                    | (letter.fitness().diskLow() ? 2 : 0)
+                    | (letter.fitness().pastCopying() ? 4 : 0)
+                    | (letter.fitness().readsSlowly() ? 8 : 0);
             letter.shard().writeTo(out);
             write(out, letter.from(), letter.to());
             write(out, letter.mark().run(), letter.mark().count(), flags);
@@ -80,7 +82,12 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
             Mark mark = new Mark(in.readSigned(), in.readSigned());
             int flags = readInt(in);
             letters.add(new Letter(
-                    shard, from, to, mark, new Fitness((flags & 1) != 0, (flags & 2) != 0), readMessage(in, commands)));
+                    shard,
+                    from,
+                    to,
+                    mark,
+                    new Fitness((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0),
+                    readMessage(in, commands)));
         }
         return letters;
     }

@@ -10,10 +10,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -37,8 +35,6 @@ public final class Membership {
     private final Transport transport;
     private final IntPredicate serves;
     private final Map<Integer, Learner> learners = new TreeMap<>();
-    /** The voters that have been heard to serve at some time, and so had all the files. */
-    private final Set<MemberId> veterans = new HashSet<>();
 
     private List<Integer> invited = List.of();
     private long invitedMs;
@@ -84,13 +80,8 @@ public final class Membership {
         return asLeader(true, () -> place(place.nodes()));
     }
 
-    /** Stops sending entries to learners that vote by now, or have stopped applying. It also notes who serves. */
+    /** Stops sending entries to learners that vote by now, or have stopped applying. */
     public void dropIdleLearners() {
-        List<MemberId> voters = member.log().voters().current();
-        veterans.retainAll(voters);
-        voters.stream()
-                .filter(voter -> !veterans.contains(voter) && serves.test(voter.node()))
-                .forEach(veterans::add);
         if (learners.values()
                 .removeIf(learner -> member.log().voters().contains(learner.id())
                         || loop.elapsedMs() - learner.appliedMs() > LEARNING_MS)) {
@@ -160,14 +151,13 @@ public final class Membership {
 
     /**
      * Takes a voter that is down first. The leader goes last, after passing its lead on. A newcomer votes once it has the log, and
-     * may still lack files, so no live copy goes before those that stay serve. One that has served, and now stores nothing, counts as down.
+     * may still lack files, so no live copy goes before those that stay serve. One that is sick counts as down.
      */
     private void removeOne(List<Integer> surplus, List<Integer> wanted) {
         Voters voters = member.log().voters();
         boolean whole = voters.current().stream()
                 .filter(voter -> wanted.contains(voter.node()) && mayAnswer(voter))
-                .allMatch(
-                        voter -> serves.test(voter.node()) || (veterans.contains(voter) && !leadership.stores(voter)));
+                .allMatch(voter -> serves.test(voter.node()) || leadership.isSick(voter));
         if (!whole && voters.current().stream().allMatch(voter -> wanted.contains(voter.node()) || mayAnswer(voter))) {
             return;
         }

@@ -68,7 +68,7 @@ public final class RaftMember {
 
     private volatile Status status;
     private @Nullable StateMachine stateMachine;
-    private Fitness fitness = new Fitness(false, false);
+    private Fitness fitness = new Fitness(false, false, false, false);
     private long maxBacklogBytes = Long.MAX_VALUE;
     private long fedIndex = -1;
     private long releasedIndex;

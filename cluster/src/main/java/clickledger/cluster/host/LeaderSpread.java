@@ -12,7 +12,8 @@ import java.util.Optional;
 
 /**
  * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes home to
- * the node that creation chose and widens none. So moves always come to an end. It runs on the node's loop.
+ * the node that creation chose and widens none. So moves always come to an end. A node whose reads are slow gives its leads
+ * to those whose aren't, and gets none. It runs on the node's loop.
  */
 final class LeaderSpread {
     /** A node that has just come back is left alone while its compiler is busiest, and so is one that comes and goes. */
@@ -78,8 +79,9 @@ final class LeaderSpread {
                     Made last = moves.get(new Move(shard, peer.node()));
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
-                .filter(peer ->
-                        own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
+                .filter(peer -> !leadership.readsSlowly(peer))
+                .filter(peer -> services.reads().isSlow()
+                        || own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
                 .min(Comparator.comparing((MemberId peer) -> leads.getOrDefault(peer.node(), 0L))
                         .thenComparing(peer -> founders.indexOf(peer.node()) != 0));
         if (better.isPresent()) {

@@ -34,6 +34,9 @@ final class MemberWatch {
     /** How much longer than a disk one task of a replica may take, since it may have to wait for a core. */
     private static final long TASK_ALLOWANCE_MS = 1000;
 
+    /** No copy of files keeps a disk or a replica from all else for so long. */
+    private static final long HUNG_MS = 10_000;
+
     private static final long UNFIT_AFTER_STALL_MS = 10_000;
     private static final long MAX_FIT_BACKLOG_BYTES = 16 << 20;
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
@@ -60,6 +63,7 @@ final class MemberWatch {
     private String stall = "";
     private long stalledMs;
     private long nextTrimMs;
+    private boolean hasServed;
 
     private record Admission(long commitIndex, long atMs) {}
 
@@ -77,7 +81,7 @@ final class MemberWatch {
         stalledMs = services.nowMs() - UNFIT_AFTER_STALL_MS;
         nextTrimMs = services.nowMs();
         // On a full disk the log is opened again and again, and its first letters must not claim room.
-        member.setFitness(new Fitness(false, services.space().isLow()), MAX_OPENING_BACKLOG_BYTES);
+        member.setFitness(new Fitness(false, services.space().isLow(), false, false), MAX_OPENING_BACKLOG_BYTES);
     }
 
     void check(@Nullable ReplicaRun run) {
@@ -142,8 +146,13 @@ final class MemberWatch {
         }
         String flaw = flaw(run);
         boolean diskLow = services.space().isLow();
+        hasServed |= run != null && run.hasCaughtUp();
         member.setFitness(
-                new Fitness(flaw == null, diskLow),
+                new Fitness(
+                        flaw == null,
+                        diskLow,
+                        hasServed || standingMs >= HUNG_MS,
+                        services.reads().isSlow()),
                 run != null && run.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
         if (run != null) {
             run.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);

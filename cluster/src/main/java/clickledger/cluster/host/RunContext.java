@@ -186,6 +186,11 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
     }
 
     @Override
+    public List<Integer> votingNodes(ShardId shard) {
+        return services.shards().votingNodes(shard);
+    }
+
+    @Override
     public void mended(Derived kind, String detail) {
         services.mends().add(run.shard, kind, detail);
     }

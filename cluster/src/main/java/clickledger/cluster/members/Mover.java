@@ -7,10 +7,8 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,7 +27,6 @@ final class Mover {
     private final ReplicaContext context;
     private final Supplier<Roster> rosters;
     private final Set<ShardId> settled = new HashSet<>();
-    private final Map<ShardId, List<Integer>> voters = new HashMap<>();
     private long settledVersion = -1;
     private long recheckAtMs;
     private TermScope term;
@@ -45,7 +42,6 @@ final class Mover {
         if (leading) {
             term = new TermScope(context.loop());
             settledVersion = -1;
-            voters.clear();
             round(term);
         }
     }
@@ -79,13 +75,15 @@ final class Mover {
         return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Takes the turn of the nodes that the shard has yet to reach, unless an earlier shard has one of them. */
+    /**
+     * Takes the turn of the nodes that the shard has yet to reach, unless an earlier shard has one of them. A voter that is down needs no
+     * turn, and a shard with no leader could not use one.
+     */
     private boolean claim(Target target, Set<Integer> receiving) {
-        List<Integer> present =
-                voters.getOrDefault(target.shard(), context.shards().servingNodes(target.shard()));
+        List<Integer> present = context.shards().votingNodes(target.shard());
         List<Integer> missing =
                 target.nodes().stream().filter(node -> !present.contains(node)).toList();
-        if (missing.stream().anyMatch(receiving::contains)) {
+        if (present.isEmpty() || missing.stream().anyMatch(receiving::contains)) {
             return false;
         }
         receiving.addAll(missing);
@@ -96,7 +94,6 @@ final class Mover {
         return context.shards()
                 .callLeader(target.shard(), new PlaceReplicas(target.nodes()), TIMEOUT_MS)
                 .thenAccept(placed -> {
-                    voters.put(target.shard(), placed.voters());
                     if (placed.done() && version == settledVersion) {
                         settled.add(target.shard());
                     }

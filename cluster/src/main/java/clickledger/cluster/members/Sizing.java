@@ -72,7 +72,8 @@ public record Sizing(boolean chosen, int least, int goal, boolean asked) {
         return Tolerance.sacrificedZones(staying, next)
                 .map(zones -> "with " + next + " replicas the cluster would not survive " + zones + ". With "
                         + Tolerance.replicasForAnyMinorityOfZones(staying)
-                        + " it survives any minority of the zones, but fewer nodes. Even out the zones, or choose a number; " + keep);
+                        + " it survives any minority of the zones, but fewer nodes. Even out the zones, or choose a number; "
+                        + keep);
     }
 
     private static List<String> zonesOf(List<Member> members) {

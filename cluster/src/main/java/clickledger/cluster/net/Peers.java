@@ -41,6 +41,7 @@ public final class Peers {
     private final Directory directory;
     private final NodeClock clock;
     private final Rounds rounds;
+    private final DistantLeaders distantLeaders = new DistantLeaders();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
@@ -50,6 +51,7 @@ public final class Peers {
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
     private volatile Map<ShardId, Integer> leaders = Map.of();
+    private volatile Set<ShardId> cutOffFrom = Set.of();
     private volatile boolean closed;
     private long sequence;
 
@@ -153,6 +155,11 @@ public final class Peers {
         return indexes;
     }
 
+    /** The shards that are heard to go on, under a leader that this node can't reach. */
+    public Set<ShardId> cutOffFrom() {
+        return cutOffFrom;
+    }
+
     public void onLeadersChanged(Runnable listener) {
         leaderListeners.add(listener);
     }
@@ -178,6 +185,7 @@ public final class Peers {
     private void beatForever() {
         loop.schedule(ROUND_MS, this::beatForever);
         clock.tick();
+        cutOffFrom = distantLeaders.look(nodes(), leaders::containsKey, loop.elapsedMs());
         Heartbeat own = ownHeartbeat();
         Set<Integer> fellows = new HashSet<>();
         own.replicas().forEach(replica -> fellows.addAll(replica.voters()));

@@ -9,6 +9,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -97,6 +98,16 @@ public final class Router implements Shards {
                         .anyMatch(replica -> replica.shard().equals(shard) && replica.serving()))
                 .map(node -> node.member().id())
                 .toList();
+    }
+
+    @Override
+    public List<Integer> votingNodes(ShardId shard) {
+        return peers.nodes().stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.shard().equals(shard) && replica.leading())
+                .max(Comparator.comparingLong(ReplicaReport::term))
+                .map(ReplicaReport::voters)
+                .orElse(List.of());
     }
 
     private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {

@@ -52,8 +52,8 @@ class LettersTest {
                         new Message.Trimmed(far, far, far),
                         new Message.Heartbeat(far, far, far),
                         new Message.Heard(far, far))
-                .map(message ->
-                        new Letter(ShardId.ledger(2), far, far, new Mark(far, far), new Fitness(true, false), message))
+                .map(message -> new Letter(
+                        ShardId.ledger(2), far, far, new Mark(far, far), new Fitness(true, false, true, true), message))
                 .toList();
 
         assertThat(Letters.of(false, letters).unpack()).isEqualTo(letters);
@@ -64,8 +64,8 @@ class LettersTest {
         assertThat(messages.stream().<Class<?>>map(Object::getClass))
                 .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
         List<Letter> letters = messages.stream()
-                .map(message ->
-                        new Letter(ShardId.ledger(2), -7, 300, new Mark(3, 4), new Fitness(true, false), message))
+                .map(message -> new Letter(
+                        ShardId.ledger(2), -7, 300, new Mark(3, 4), new Fitness(true, false, false, false), message))
                 .toList();
 
         Letters packed = Letters.of(false, letters);

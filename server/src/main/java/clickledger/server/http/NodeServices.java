@@ -9,6 +9,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  *
  * @param forTests whether generated traffic may be sent to the cluster
  * @param nodes every node as this one last heard it, which needs no quorum
+ * @param cutOffFrom the shards that go on under a leader which this node can't reach
  * @param metrics what {@code /metrics} shows
  */
 public record NodeServices(
@@ -25,6 +27,7 @@ public record NodeServices(
         Shards shards,
         Transport transport,
         Supplier<List<NodeView>> nodes,
+        Supplier<Set<ShardId>> cutOffFrom,
         PrometheusRegistry metrics) {
     /** Long enough to ride out an election. */
     public static final long READ_TIMEOUT_MS = 4_000;
@@ -35,7 +38,7 @@ public record NodeServices(
 
     /** The same for one client's read, which then takes turns with its token's others, and stops when the client has gone. */
     public NodeServices forCall(Call call) {
-        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, metrics);
+        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, cutOffFrom, metrics);
     }
 
     /** Fails with {@code NOT_FOUND} unless the name is that of one of the shards. */

@@ -128,6 +128,7 @@ public final class Node implements AutoCloseable {
                 router,
                 transport,
                 peers::nodes,
+                peers::cutOffFrom,
                 new PrometheusRegistry());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),

@@ -99,7 +99,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     tls,
                     limits,
-                    new NodeServices(spec, true, this, this, () -> nodes, new PrometheusRegistry()),
+                    new NodeServices(spec, true, this, this, () -> nodes, Set::of, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                     moreRoutes);
         } catch (IOException e) {

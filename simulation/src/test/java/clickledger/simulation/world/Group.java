@@ -90,10 +90,6 @@ public final class Group {
         applied.clear();
     }
 
-    public int termsWithALeader() {
-        return leaders.size();
-    }
-
     public boolean hasHadLeader() {
         return !leaders.isEmpty();
     }

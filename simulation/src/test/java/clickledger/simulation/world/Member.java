@@ -18,6 +18,10 @@ public record Member(Node node, ShardId shard) {
                 && report().filter(ReplicaReport::leading).isPresent();
     }
 
+    public Optional<Long> term() {
+        return raft().map(raft -> raft.status().term());
+    }
+
     public boolean serving() {
         return report().filter(ReplicaReport::serving).isPresent();
     }

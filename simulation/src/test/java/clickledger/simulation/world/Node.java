@@ -52,6 +52,7 @@ public final class Node {
     private boolean decidesWrongly;
     private boolean mayFail;
     private boolean diskSlow;
+    private long leastDiskDelayMs;
     private boolean badDisk;
     private boolean damaged;
     private boolean unmended;
@@ -299,6 +300,17 @@ public final class Node {
         disturb();
     }
 
+    /** All work on its disks takes at least this long. */
+    public void setDiskDelay(long delayMs) {
+        leastDiskDelayMs = delayMs;
+        disturb();
+    }
+
+    /** The shards whose leaders it can't reach, though it hears that they go on. */
+    public Set<ShardId> cutOffFrom() {
+        return program.cutOffFrom();
+    }
+
     /** No work on its disks ends within this time. */
     public void stallDisk(long forMs) {
         trace("has a disk that stalls for " + forMs + " ms");
@@ -390,6 +402,7 @@ public final class Node {
         boolean troubled = !running()
                 || diskLow
                 || diskSlow
+                || leastDiskDelayMs > 0
                 || faltering > 0
                 || lateApplying > 0
                 || skewMs != 0
@@ -418,7 +431,9 @@ public final class Node {
 
     long diskDelayMs() {
         return Math.max(0, stalledUntilMs - scheduler.nowMs())
-                + scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4);
+                + Math.max(
+                        leastDiskDelayMs,
+                        scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4));
     }
 
     /** Hands a message to the program, on its loop. */

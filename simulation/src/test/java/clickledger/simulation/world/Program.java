@@ -179,6 +179,10 @@ final class Program implements Machine {
         return replication.peers().clock().lagMs() > 0;
     }
 
+    Set<ShardId> cutOffFrom() {
+        return replication.peers().cutOffFrom();
+    }
+
     Set<Replica> openReplicas() {
         return openReplicas;
     }

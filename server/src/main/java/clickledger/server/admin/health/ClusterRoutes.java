@@ -153,9 +153,10 @@ public final class ClusterRoutes {
 
     private Readiness readiness() {
         long runningMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
-        Ready.obstacle(node.nodes().get(), node.self(), runningMs).ifPresent(obstacle -> {
-            throw Problem.unavailable(obstacle);
-        });
+        Ready.obstacle(node.nodes().get(), node.cutOffFrom().get(), node.self(), runningMs)
+                .ifPresent(obstacle -> {
+                    throw Problem.unavailable(obstacle);
+                });
         if (!tokens.isLoaded()) {
             throw Problem.unavailable("this node has not got the tokens from the control shard yet");
         }

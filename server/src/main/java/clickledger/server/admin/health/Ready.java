@@ -6,6 +6,7 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Whether a load balancer should send this node requests. A shard that has no leader anywhere is no reason against it, or that
@@ -17,7 +18,11 @@ final class Ready {
 
     private Ready() {}
 
-    static Optional<String> obstacle(List<NodeView> nodes, int self, long runningMs) {
+    static Optional<String> obstacle(List<NodeView> nodes, Set<ShardId> cutOffFrom, int self, long runningMs) {
+        if (!cutOffFrom.isEmpty()) {
+            return Optional.of("this node cannot reach the leader of "
+                    + cutOffFrom.iterator().next());
+        }
         NodeView own = nodes.stream()
                 .filter(view -> view.member().id() == self)
                 .findAny()

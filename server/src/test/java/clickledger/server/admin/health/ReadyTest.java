@@ -19,6 +19,15 @@ class ReadyTest {
     private static final ShardId LEDGER = ShardId.ledger(0);
     private static final long HOUR_MS = 3_600_000;
 
+    private Set<ShardId> cutOffFrom = Set.of();
+
+    @Test
+    void aLeaderThatOnlyThisNodeCannotReachIsAnObstacle() {
+        cutOffFrom = Set.of(LEDGER);
+        assertThat(obstacle(Set.of(CLICKS, ShardId.CONTROL), Set.of(), 2, HOUR_MS))
+                .contains("this node cannot reach the leader of ledger-0");
+    }
+
     @Test
     void oneShardWithoutALeaderLeavesNodesForTheOthers() {
         assertThat(obstacle(Set.of(CLICKS, LEDGER), Set.of(), 3, 0)).isEmpty();
@@ -43,7 +52,7 @@ class ReadyTest {
     }
 
     /** The last node that it hears leads. */
-    private static Optional<String> obstacle(Set<ShardId> led, Set<ShardId> idle, int heard, long runningMs) {
+    private Optional<String> obstacle(Set<ShardId> led, Set<ShardId> idle, int heard, long runningMs) {
         List<NodeView> nodes = Stream.of(1, 2, 3)
                 .map(id -> new NodeView(
                         new Member(id, "", "", ""),
@@ -54,7 +63,7 @@ class ReadyTest {
                                         shard, id > 1 || !idle.contains(shard), id == heard && led.contains(shard)))
                                 .toList()))
                 .toList();
-        return Ready.obstacle(nodes, 1, runningMs);
+        return Ready.obstacle(nodes, cutOffFrom, 1, runningMs);
     }
 
     private static ReplicaReport report(ShardId shard, boolean serving, boolean leading) {
