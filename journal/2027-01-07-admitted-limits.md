@@ -45,10 +45,10 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H12 | A part that can't be opened | fixed | Shown on three real nodes with a manifest of mode 000, and passed there after the fix. `ReplicaScrubTest`; [part-that-may-not-be-opened](2027-01-07-part-that-may-not-be-opened.md) |
 | H13 | A founder is lost before the founding | open | Reproduced by a @KnownIssue test in FoundingTest; no fix tried. [founder-lost-before-the-founding](2027-01-07-founder-lost-before-the-founding.md) |
 | H14 | Fifteen minutes of `retry` after a stop | product rule | The wait keeps one bad time server from sealing the future, and `clock --confirm` ends it. |
-| H15 | Network threads as the bottleneck | open | Not tried. |
-| H16 | Slow work on the click loop | open | Not reproduced. |
+| H15 | Network threads as the bottleneck | speed or feature | By reading; not run again. A request that waits in a socket is not yet confirmed, so only time is lost. A refusal costs those threads half of what taking it does, so it would not shorten the wait for long. More nodes do. [lean-gateway](2027-01-06-lean-gateway.md) |
+| H16 | Slow work on the click loop | speed or feature | By reading; not reproduced. Both are reads that end, the void's after 0.4 s by arithmetic. A task that holds the loop for 1.5 s moves the lead, and so does a disk with [slow reads](2027-01-07-slow-reads-keep-the-lead.md). |
 | H17 | A round trip of over 0.6 s | attempt failed | Shown at 0.8 s on real nodes. A longer wait for a first answer moved the limit by three quarters and did not remove it; not landed. [long-round-trip](2027-01-07-long-round-trip.md) |
-| H18 | Ten million names, and a crash in a move | open | Neither half was tried. By reading, the crash between a copy and its note leaves one sound file on the data disk, and deleting `SHARD/moving` moves it. |
+| H18 | Ten million names, and a crash in a move | speed or feature | By reading; neither half was run. The names last for over 20 years, and ext4's `large_dir` lifts the limit. The crash leaves a sound file on the data disk, which costs its space; deleting `SHARD/moving` moves it. |
 | S1 | Certificates can't be revoked | speed or feature | Revoking certificates is a feature. `ShutOutTest` shows that a removed or replaced machine is refused, but a stolen key is not; docs/security.md says so. |
 | S2 | A node that is cut off honours tokens | fixed in part | After an hour; a restart renews it. See [cut-off-node-honours-tokens](2027-01-07-cut-off-node-honours-tokens.md). |
 | S3 | A restore revives tokens | fixed | See [restore-revives-tokens](2027-01-07-restore-revives-tokens.md). |
@@ -63,7 +63,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | O4 | Slow rebuilds at saturation | speed or feature | Not measured again, so the cause is still unknown. docs/internals/fault-tests.md now states it. |
 | O5 | A rule with 500,000 bursts | open | Not worked on. |
 | O6 | An unguarded way back in an upgrade | open | No guard was added; it is a risk for a future format change, stated in docs/internals/formats.md. The way back to 62b83da was not run for this row. |
-| O7 | A replay holds up live clicks | open | Not reproduced; it reads as speed only. |
+| O7 | A replay holds up live clicks | speed or feature | By reading; not run. Live clicks under a replaying token wait or get `retry`, and none is lost. A token of its own for the replay avoids it. [id-lookups](2027-01-06-id-lookups.md) |
 | O8 | Frozen zone rules | open | `verify` fails a sound export, shown on a real node by ZoneRulesTest (@KnownIssue); no fix tried. [verify-after-a-change-of-law](2027-01-07-verify-after-a-change-of-law.md) |
 | O9 | Stale pages | fixed | docs/internals/fault-tests.md names the later runs and their missing seal; raft-log.md, consensus.md and the page on scrubbing point to the fixes. "Not mended" in consensus-checks (line 293) is left, as its fix was not confirmed. |
 | T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |

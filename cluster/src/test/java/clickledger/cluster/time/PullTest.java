@@ -224,6 +224,25 @@ class PullTest {
                 .isNull();
     }
 
+    /** For its first hour it is offered just what the test above is, so no rule passes both. */
+    @Test
+    void aBacklogThatGainsNothingForAnHourStillLosesNothing() {
+        long[] ageMs = {1500 * MINUTE};
+        clocks.outage(3 * DAY);
+        Runnable offer = () -> {
+            long[] timesMs = times(50, i -> clocks.trueMs - (i < 5 ? ageMs[0] : 0));
+            rejected += Collections.frequency(clocks.box(1).offer(timesMs), Answer.REJECTED);
+        };
+        clocks.run(HOUR, offer);
+        clocks.run(HOUR, () -> {
+            ageMs[0] = Math.max(0, ageMs[0] - 10 * SECOND);
+            offer.run();
+        });
+
+        assertThat(rejected).isZero();
+        assertIsRightAgain();
+    }
+
     @Test
     void pullingGoesOnWhileALagIsLeft() {
         clocks.outage(10 * HOUR);
