@@ -108,6 +108,39 @@ class ReleaseTest {
     }
 
     @Test
+    void aSurvivorsFolderGivesNewMachinesThePlacesOfLostOnes() throws Exception {
+        String small = " --set data.dir=data --set memory.heap=512m";
+        succeed("./clickledger init --out cluster --set shards=1" + small
+                + " --node 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1, port + 2));
+        String standIn = "./clickledger nodes replace %d --dir cluster/admin --survivor cluster/node-1 --out last-%<d";
+        assertThat(run(standIn.formatted(2)).text()).contains("is no survivor's");
+        for (int id = 1; id <= 3; id++) {
+            start(id, "cluster/node-" + id);
+        }
+        awaitHealthy();
+        assertThat(sendClick(1)).contains("\"accepted\":1");
+        nodes.get(3).destroyForcibly().waitFor();
+        eventually()
+                .until(() -> run("./clickledger nodes replace 3 --dir cluster/admin --out new-3 --no-wait" + small)
+                                .exitCode()
+                        == 0);
+        start(3, "new-3");
+        awaitHealthy();
+
+        for (int id = 2; id <= 3; id++) {
+            nodes.get(id).destroyForcibly().waitFor();
+        }
+        for (int id = 2; id <= 3; id++) {
+            succeed(standIn.formatted(id) + small);
+            start(id, "last-" + id);
+        }
+        succeed("for node in cluster/node-1 last-2 last-3; do"
+                + " until touch $node/data/lost-disks-are-gone; do sleep 0.2; done; done");
+
+        eventually().until(() -> sendClick(3).contains("\"duplicate\":1"));
+    }
+
+    @Test
     void aWrongSettingStopsTheNodeAndNamesItself() throws Exception {
         succeed(
                 "./clickledger init --out cluster --node 127.0.0.1 && echo memory.heep=1g >> cluster/node-1/node.properties");

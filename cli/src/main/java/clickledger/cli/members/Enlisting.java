@@ -9,7 +9,6 @@ import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NodeAddress;
 import clickledger.client.ClickLedgerClient;
-import clickledger.client.http.BaseUrl;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
@@ -19,9 +18,7 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.server.admin.auth.SeenTokens;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -79,11 +76,9 @@ final class Enlisting {
             throw new ConfigException("node " + id + " is up; stop it for good first, or add one and remove this one");
         }
         if (AdminFolder.isOne(directory)) {
-            BaseUrl url = BaseUrl.of(URI.create(text(old, "url")));
-            NodeAddress same = new NodeAddress(url.host(), url.port(), null);
             enlist(
                     NodeProgress.PATH + "/" + id + "/address",
-                    address == null ? same : address,
+                    address == null ? NodeAddress.ofUrl(text(old, "url")) : address,
                     old.get("generation").intValue() + 1);
         } else {
             throw new ConfigException("to replace a local node, empty its data_dir and run: clickledger local up");
@@ -139,10 +134,7 @@ final class Enlisting {
     }
 
     private void enlist(String path, NodeAddress address, int generation) throws IOException {
-        Path out = machine.out == null ? null : machine.out.toAbsolutePath().normalize();
-        if (out == null || !Files.notExists(out, LinkOption.NOFOLLOW_LINKS)) {
-            throw new ConfigException("--out must name a new folder for the node's configuration");
-        }
+        Path out = machine.newFolder();
         Member planned = address.member(0);
         Map<String, Object> request =
                 new HashMap<>(Map.of("peer_address", planned.peerAddress(), "url", planned.url()));

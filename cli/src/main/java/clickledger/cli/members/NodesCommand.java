@@ -4,7 +4,10 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.node.NodeAddress;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -41,6 +44,13 @@ public final class NodesCommand {
 
         @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the node.")
         Map<String, String> settings = new LinkedHashMap<>();
+
+        Path newFolder() {
+            if (out == null || !Files.notExists(out, LinkOption.NOFOLLOW_LINKS)) {
+                throw new ConfigException("--out must name a new folder for the node's configuration");
+            }
+            return out.toAbsolutePath().normalize();
+        }
     }
 
     private interface Change {
@@ -85,10 +95,23 @@ public final class NodesCommand {
                             description = "The new machine (default: the same address).")
                     @Nullable
                     NodeAddress address,
+            @Option(
+                            names = "--survivor",
+                            paramLabel = "DIR",
+                            description = "After most disks are lost: ask no node, and go by this copy of a surviving"
+                                    + " node's configuration folder.")
+                    @Nullable
+                    Path survivor,
             @Mixin Machine machine,
             @Mixin Common common)
             throws IOException {
-        run(common, client -> new Enlisting(client, common, machine).replace(id, address));
+        if (survivor == null) {
+            run(common, client -> new Enlisting(client, common, machine).replace(id, address));
+        } else if (address == null) {
+            StandIn.write(id, survivor, common, machine);
+        } else {
+            throw new ConfigException("with --survivor, the new machine takes the lost one's address");
+        }
     }
 
     @Command(name = "drain", description = "Move all replicas off a node. It stays, and still answers requests.")

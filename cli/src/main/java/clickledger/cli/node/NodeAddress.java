@@ -1,7 +1,9 @@
 package clickledger.cli.node;
 
+import clickledger.client.http.BaseUrl;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
+import java.net.URI;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +20,11 @@ public record NodeAddress(String host, int port, @Nullable String zone) {
     private static final int DEFAULT_PORT = 7400;
     private static final Pattern PATTERN =
             Pattern.compile("([\\w.-]+|\\[[0-9A-Fa-f:]+])(?::(\\d{1,5}))?(?:@([\\w.-]+))?");
+
+    public static NodeAddress ofUrl(String url) {
+        BaseUrl base = BaseUrl.of(URI.create(url));
+        return new NodeAddress(base.host(), base.port(), null);
+    }
 
     public Member member(int id) {
         return new Member(

@@ -3,6 +3,7 @@ package clickledger.cluster.group;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's decisions on who votes, each behind a read barrier and a roll call. A replica that is wanted first learns the log. Once it has
@@ -41,11 +43,21 @@ public final class Membership {
 
     /** Sent to the leader, again and again, by a replica that doesn't serve yet, doesn't vote, or hears from no leader. */
     @Format("voters.apply")
-    public record Apply(MemberId member) implements Request<Ruling> {}
+    public record Apply(MemberId member, @Since(2) @Nullable History history) implements Request<Ruling> {}
 
-    /** The commit index covers all that was committed before the replica applied. */
+    /** Which disks founded a replica's cluster, and how long its log is. */
+    public record History(List<MemberId> founding, long lastIndex) {}
+
+    /**
+     * The commit index covers all that was committed before the replica applied.
+     *
+     * @param history the leader's, if the replica is of another founding
+     */
     @Format("voters.ruling")
-    public record Ruling(Standing standing, long commitIndex) {}
+    public record Ruling(
+            Standing standing,
+            long commitIndex,
+            @Since(2) @Nullable History history) {}
 
     /** Where a replica stands. It is a voter only once the change that admits it is complete. */
     public enum Standing {
@@ -73,7 +85,7 @@ public final class Membership {
     public CompletableFuture<Ruling> judge(Apply apply) {
         return asLeader(
                 !member.log().voters().contains(apply.member()),
-                () -> new Ruling(standing(apply.member()), member.log().commitIndex()));
+                () -> new Ruling(standing(apply.member()), member.log().commitIndex(), null));
     }
 
     public CompletableFuture<PlaceReplicas.Placed> step(PlaceReplicas place) {

@@ -49,6 +49,7 @@ final class MemberWatch {
 
     final RaftMember member;
     final Membership membership;
+    final Lineage lineage;
 
     private final HostServices services;
     private final ReplicaKeeper keeper;
@@ -73,6 +74,7 @@ final class MemberWatch {
         this.member = member;
         this.spread = spread;
         leadership = member.leadership();
+        lineage = new Lineage(services, member);
         membership = new Membership(
                 member,
                 services.loop(),
@@ -121,13 +123,13 @@ final class MemberWatch {
         if (inDoubt && !leadership.isElected() && application.isDone()) {
             // A failure only means that there is no leader in reach, and the next check asks again.
             application = services.shards()
-                    .callLeader(keeper.shard, new Membership.Apply(member.self()), SECOND_MS)
+                    .callLeader(keeper.shard, lineage.application(), SECOND_MS)
                     .thenAcceptAsync(this::accept, services.loop());
         }
     }
 
     private void accept(Membership.Ruling ruling) {
-        if (!member.equals(keeper.member())) {
+        if (!member.equals(keeper.member()) || !lineage.believes(ruling)) {
             return;
         }
         if (ruling.standing() == Membership.Standing.UNWANTED) {

@@ -162,7 +162,8 @@ final class ReplicaKeeper {
             return CompletableFuture.failedFuture(ReplicaRun.catchingUp(shard, services.self()));
         }
         return switch (request) {
-            case Membership.Apply apply -> Steps.done().thenComposeAsync(_ -> current.membership.judge(apply), loop);
+            case Membership.Apply apply ->
+                Steps.done().thenComposeAsync(_ -> current.lineage.judge(apply, current.membership), loop);
             case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
             case Witness.ReadClaims read -> Steps.done().thenApplyAsync(_ -> running.witness.answer(read), loop);
             default -> running.handle(request);

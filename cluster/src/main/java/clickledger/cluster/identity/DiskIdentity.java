@@ -105,6 +105,10 @@ public final class DiskIdentity {
         return withLogsOf(shard, logs -> logs.open(checkpoint));
     }
 
+    public FirstDisks firstDisks() {
+        return founding.known();
+    }
+
     /** The damage for which {@link #openLog} has set a log aside since the last call. */
     public Optional<String> takeDamage(ShardId shard) {
         return Optional.ofNullable(damagedLogs.remove(shard));

@@ -81,6 +81,10 @@ final class Founding {
         return outcome;
     }
 
+    FirstDisks known() {
+        return known;
+    }
+
     void serve() {
         transport.serve(
                 Introduce.class,

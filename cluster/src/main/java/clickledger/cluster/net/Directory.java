@@ -81,7 +81,7 @@ public final class Directory {
         return listing.find(node);
     }
 
-    /** Completes with the reason once this machine learns that it has been replaced or removed, or is too old. */
+    /** Completes with the reason once this machine learns that it has been replaced or removed, is too old, or is of a second founding. */
     public CompletableFuture<String> shutOut() {
         return shutOut;
     }

@@ -47,7 +47,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
     }
 
     private CompletableFuture<?> shutOut(String why) {
-        LOG.error("{}, so it serves nothing any more; stop it for good", why);
+        LOG.error("{}, so it serves nothing any more; stop it", why);
         return stop().whenComplete((_, failure) -> {
             if (failure != null) {
                 LOG.warn("the replicas did not stop cleanly", failure);

@@ -107,7 +107,8 @@ class RaftMemberTest {
         MemberId gone = new MemberId(3, 99);
         Membership membership = new Membership(leader.raft, loop, leader, _ -> true);
         for (int i = 0; i < 2; i++) {
-            assertThat(loop.await(membership.judge(new Membership.Apply(gone))).standing())
+            assertThat(loop.await(membership.judge(new Membership.Apply(gone, null)))
+                            .standing())
                     .isEqualTo(Membership.Standing.PENDING);
         }
         assertThat(isTaught(gone)).isTrue();

@@ -1,0 +1,59 @@
+package clickledger.cli.members;
+
+import clickledger.cli.node.AdminFolder;
+import clickledger.cli.node.NodeAddress;
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.identity.FirstDisks;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterCopy;
+import clickledger.server.admin.auth.SeenTokens;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Writes a lost machine's configuration again while the cluster can decide nothing. The roster can't change then, so the new machine
+ * keeps the old one's address and generation. It knows the first disks, and so founds no second cluster.
+ */
+final class StandIn {
+    private StandIn() {}
+
+    static void write(int id, Path survivorDir, NodesCommand.Common common, NodesCommand.Machine machine)
+            throws IOException {
+        Path admin = common.cluster
+                .directory()
+                .filter(AdminFolder::isOne)
+                .orElseThrow(() -> new ConfigException("--dir must name the admin folder"));
+        Path out = machine.newFolder();
+        NodeConfig survivor = NodeConfig.read(survivorDir);
+        if (!survivor.spec()
+                .clusterId()
+                .equals(ClusterDefinition.read(admin).spec().clusterId())) {
+            throw new ConfigException(survivorDir + " is of another cluster than " + admin);
+        }
+        FirstDisks founding = FirstDisks.read(new LocalDisk(survivorDir))
+                .filter(FirstDisks::agreed)
+                .orElseThrow(() -> new ConfigException(
+                        survivorDir + " is no survivor's: no node has served from it. Copy it from the machine"));
+        Roster roster = RosterCopy.read(survivor);
+        Member lost = roster.find(id)
+                .orElseThrow(() -> new ConfigException("there is no node " + id))
+                .member();
+
+        NodeAddress address = NodeAddress.ofUrl(lost.url());
+        Map<String, String> settings = new HashMap<>(machine.settings);
+        settings.put(Setting.NODE_GENERATION.name(), Integer.toString(lost.generation()));
+        new AdminFolder(admin).writeNode(id, address, out, settings);
+        RosterCopy.write(out, roster);
+        founding.write(new LocalDisk(out));
+        SeenTokens.forget(new LocalDisk(out));
+        common.output.progress(
+                "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());
+    }
+}

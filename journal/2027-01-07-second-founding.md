@@ -1,0 +1,17 @@
+# A second founding erased the survivors
+
+**Found by** the independent check of the operator's tools, made by a model.
+
+**How it showed.** A cluster had grown from three nodes to five, and lost its three founders. As the runbook said, their new machines were started from `init`'s folders. They founded an empty
+cluster with the same id. Four seconds after its start each survivor deleted all its replicas, and `status` said healthy.
+
+**Cause.** Fresh folders know only the founders, and those agreed among themselves. The new leaders told the survivors that they were unwanted, and any leader of the same cluster id was believed.
+A founder that came back with its real disk was taken for a forked replica, and given the empty checkpoint.
+
+**Fix.** An application names the agreed first disks. A leader of another founding rules nothing, and the side with the shorter log stops serving and says why (`Lineage`). No replica is deleted for a leader
+that has committed less than it has, which holds before `upgrade finish` too. The runbook's new machines get [a folder that can't found](2027-01-07-no-folder-for-a-lost-machine.md).
+
+**Test.** `SecondFoundingTest`, seen failing.
+
+**Wrong guesses.** The commit index seemed the measure of a history, but after a restart it is only the checkpoint's. Stopping both sides would let one stray node stop the real cluster. Preventing the
+founding is not possible: the new machines hold nothing that names the added nodes. So the empty cluster serves until a survivor reaches it.

@@ -1,0 +1,94 @@
+package clickledger.issues;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.ManualCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.contract.ManualCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All founders start from the folders that they were created with, and so found an empty cluster with the same id. */
+@Tag("faults")
+class SecondFoundingTest {
+    private static final Instant NOON = Instant.parse("2027-02-01T12:00:00Z");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aSurvivorKeepsItsHistoryAndTheEmptyClusterStops() throws IOException {
+        try (ManualCluster cluster =
+                new ManualCluster(folder.resolve("cluster"), NOON.toString(), Map.of("shards", "1"))) {
+            for (int i = 0; i < 100; i++) {
+                cluster.store("/v1/clicks", clicks(i));
+            }
+            cluster.setClock(NOON.plus(Duration.ofDays(1)));
+            String seal = cluster.awaitSeal("2027-02-01").required("seal_hash").asString();
+            cluster.local().nodes().forEach(LocalNode::stop);
+            List<LocalNode> nodes = cluster.local().nodes();
+            for (LocalNode node : nodes) {
+                startAsCreated(node);
+            }
+            eventually().until(() -> nodes.stream().allMatch(LocalCluster::isReady));
+
+            putBack(nodes.get(2));
+            eventually()
+                    .ignoreExceptions()
+                    .until(() -> nodes.subList(0, 2).stream()
+                            .anyMatch(node -> cluster.node(node.id())
+                                    .get("/v1/periods")
+                                    .text()
+                                    .contains("founded twice")));
+            nodes.forEach(LocalNode::kill);
+            Files.move(nodes.get(0).directory(), folder.resolve("second-1"));
+            Files.move(first(nodes.get(0)), nodes.get(0).directory());
+            nodes.get(0).start(Launch.PLAIN);
+            nodes.get(2).start(Launch.PLAIN);
+
+            eventually().until(() -> LocalCluster.isReady(nodes.get(0)) && LocalCluster.isReady(nodes.get(2)));
+            assertThat(cluster.node(3).get("/v1/periods/2027-02-01").text()).contains(seal);
+        }
+    }
+
+    private void startAsCreated(LocalNode node) throws IOException {
+        Files.move(node.directory(), first(node));
+        Files.createDirectories(node.configDir());
+        for (String name : List.of("cluster.def", NodeConfig.SETTINGS_FILE)) {
+            Files.copy(
+                    first(node).resolve("config").resolve(name),
+                    node.configDir().resolve(name));
+        }
+        node.start(Launch.PLAIN);
+    }
+
+    private void putBack(LocalNode node) throws IOException {
+        node.kill();
+        Files.move(node.directory(), folder.resolve("second-" + node.id()));
+        Files.move(first(node), node.directory());
+        node.start(Launch.PLAIN);
+    }
+
+    private Path first(LocalNode node) {
+        return folder.resolve("first-" + node.id());
+    }
+
+    private static List<Map<String, Object>> clicks(int request) {
+        return IntStream.range(0, 3)
+                .mapToObj(i -> click(request + "-" + i, 1, 1, NOON, 250_000))
+                .toList();
+    }
+}
