@@ -124,7 +124,11 @@ async function call(url, request) {
   } catch {
     throw new ApiError(0, "The node did not answer.");
   }
-  if (response.ok && response.headers.has(END_MARK_HEADER)) return withoutEndMark(body);
+  // A proxy may drop the header that announces the mark.
+  if (response.ok && (await body.slice(-END_MARK.length).text()) === END_MARK) {
+    return body.slice(0, -END_MARK.length, body.type);
+  }
+  if (response.ok && response.headers.has(END_MARK_HEADER)) throw new ApiError(0, "The answer was cut off.");
   if (response.ok && !response.redirected && /^(application\/json|text\/csv)/.test(body.type)) return body;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   const detail = response.ok ? undefined : detailOf(await body.text());
@@ -133,12 +137,6 @@ async function call(url, request) {
     0,
     `The answer, with status ${response.status}, is not the node's. A proxy may want you to sign in again.`,
   );
-}
-
-/** @param {Blob} body */
-async function withoutEndMark(body) {
-  if ((await body.slice(-END_MARK.length).text()) !== END_MARK) throw new ApiError(0, "The answer was cut off.");
-  return body.slice(0, -END_MARK.length, body.type);
 }
 
 /**

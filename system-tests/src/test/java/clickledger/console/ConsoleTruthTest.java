@@ -204,6 +204,26 @@ class ConsoleTruthTest {
     }
 
     @Test
+    void theEndMarkIsNotSavedThoughAProxyDropsItsHeader() throws IOException {
+        storeClicks(149, "marked");
+        browser.open("/advertisers/149");
+        browser.sees("Gross clicks 1");
+        browser.script("""
+                const real = fetch;
+                window.fetch = async (url, request) => {
+                    const answer = await real(url, request);
+                    if (!url.includes('.csv')) return answer;
+                    const headers = new Headers(answer.headers);
+                    headers.delete('Clickledger-End-Mark');
+                    return new Response(await answer.blob(), {headers});
+                }""");
+        browser.click("Ads as CSV");
+        assertThat(browser.downloaded("ads-149-2027-11-09.csv"))
+                .contains(",1,0,1,100000,")
+                .endsWith("\n");
+    }
+
+    @Test
     void timesFollowTheClustersZoneRulesAndNotTheBrowsers() {
         browser.start(cluster.local().node(1).url());
         browser.script("""
