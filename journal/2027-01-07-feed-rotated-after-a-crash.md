@@ -14,9 +14,11 @@ I thought of finding the old file by its content alone. That could cut a user's 
 A kill within a file's very first page, followed by `copytruncate`, looked just like a kill before anything was written, and I first thought that nothing could tell them apart. Now a file's first
 byte is stored alone, and the mark says so before the rest follows. An empty file under such a mark was emptied.
 
-**Left.** A copy that is taken after a kill between that byte and its mark holds a lone `{`, as the independent check of the fixes showed. A file and its mark can't change in one step. Marking first would
-stop `feed` after any kill in that moment, with no rotation at all. `aCopyThatIsTakenAfterACrashAtTheFirstByteHoldsNoPieceOfAnEntry` is expected to fail.
+A kill between that byte and its mark still left a lone `{` in the copy with no word, as the independent check of the fixes showed. A file and its mark can't change in one step, and marking first would
+stop `feed` after any kill in that moment. But the file system changes a file's time together with it. So the mark holds the time from before the page, and an empty file with another time was emptied.
+If something touches the empty file after a kill in that moment, or a power cut keeps the time and loses the byte, `feed` stops with needless advice.
 
 **Cost.** One more synced write of the mark for each page that has entries.
 
-**Tests.** `FeedFileTest.cutsOffWhatACrashLeftInAFileThatWasRenamedSince`, `saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash` and `saysWhereToCutACopyThatWasTakenAfterACrashInTheFirstPage`.
+**Tests.** `FeedFileTest.cutsOffWhatACrashLeftInAFileThatWasRenamedSince`, `saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash` and `saysWhereToCutACopyThatWasTakenAfterACrashInTheFirstPage`;
+`saysWhereToCutACopyThatWasTakenAfterACrashAtTheFirstByte` and `goesOnAfterACrashAtTheFirstByteWithNoRotation`.

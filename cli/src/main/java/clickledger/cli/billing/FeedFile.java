@@ -23,8 +23,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A file of feed entries, and beside it a mark: the feed's cursor and the file's length at that cursor. Whatever lies
- * past the mark was cut short by a crash, and is fetched again. So the file has each entry exactly once.
+ * A file of feed entries, and beside it a mark: the feed's cursor and the file's length at that cursor. While a page is
+ * written the mark says so, and what a crash leaves of that page is cut off and fetched again. So the file has each entry exactly once.
  *
  * <p>While it is open, the file may be rotated by emptying or renaming it. The entries then go on in a new one. If it
  * is renamed after a crash, what lies past the mark is cut off there.
@@ -52,8 +52,9 @@ final class FeedFile implements AutoCloseable {
      * @param fileKey stays with the file when that is renamed
      * @param from where the page starts. Users change the mark's own length, so it is repeated here
      * @param begun whether a file's first byte was stored, so that an empty file must have been emptied since
+     * @param modifiedMs the file's time before the page, which shows the same of a byte that the mark has not told of yet
      */
-    record Writing(String fileKey, long from, boolean begun) {}
+    record Writing(String fileKey, long from, boolean begun, @Nullable Long modifiedMs) {}
 
     /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
     private record Opened(
@@ -155,12 +156,13 @@ final class FeedFile implements AutoCloseable {
     }
 
     private void write(ByteBuffer page) throws IOException {
-        markWriting(mark.bytes() > 0);
+        long modifiedMs = modifiedMs();
+        markWriting(mark.bytes() > 0, modifiedMs);
         try {
             if (mark.bytes() == 0) {
                 opened.store(page.slice(0, 1));
                 page.position(1);
-                markWriting(true);
+                markWriting(true, modifiedMs);
             }
             opened.store(page);
         } catch (IOException failure) {
@@ -175,22 +177,23 @@ final class FeedFile implements AutoCloseable {
         }
     }
 
-    private void markWriting(boolean begun) throws IOException {
-        Writing writing = new Writing(String.valueOf(opened.key), mark.bytes(), begun);
+    private void markWriting(boolean begun, long modifiedMs) throws IOException {
+        Writing writing = new Writing(String.valueOf(opened.key), mark.bytes(), begun, modifiedMs);
         save(new Mark(mark.cursor(), mark.bytes(), mark.checksum(), writing));
     }
 
     private void resume() throws IOException {
         long size = opened.writer.size();
+        boolean isOfEarlierRelease = false;
         if (Files.exists(markFile)) {
-            mark = JsonMapper.shared().readValue(Files.readAllBytes(markFile), Mark.class);
+            JsonNode saved = JsonMapper.shared().readTree(Files.readAllBytes(markFile));
+            mark = JsonMapper.shared().treeToValue(saved, Mark.class);
+            isOfEarlierRelease = !saved.has("writing");
         } else if (size > 0) {
             throw new IOException(file + " is not empty, and there is no " + markFile + " to resume it from");
         }
         Writing writing = mark.writing();
-        if (writing != null
-                && size == 0
-                && (writing.begun() || !writing.fileKey().equals(String.valueOf(opened.key)))) {
+        if (writing != null && size == 0 && !isUntouched(writing)) {
             cutRenamedFile(writing);
         } else if (size < mark.bytes()) {
             throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "
@@ -198,7 +201,11 @@ final class FeedFile implements AutoCloseable {
         } else {
             boolean sameFile =
                     mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == opened.checksumAt(mark.bytes());
-            if (!sameFile || !opened.hasOnlyOnePageAfter(mark.bytes())) {
+            // With no bytes to check, only its key tells the file from one whose entries won't come again.
+            boolean mayBeUnfinished = mark.bytes() > 0
+                    ? writing != null || isOfEarlierRelease
+                    : writing != null && isOpened(writing);
+            if (!sameFile || (size > mark.bytes() && !(mayBeUnfinished && opened.hasOnlyOnePageAfter(mark.bytes())))) {
                 throw changedByAnother();
             }
             opened.cutTo(mark.bytes());
@@ -206,11 +213,27 @@ final class FeedFile implements AutoCloseable {
         moveMark(mark.cursor());
     }
 
+    private boolean isUntouched(Writing writing) throws IOException {
+        return !writing.begun()
+                && isOpened(writing)
+                && (writing.modifiedMs() == null || writing.modifiedMs() == modifiedMs());
+    }
+
+    private boolean isOpened(Writing writing) {
+        return writing.fileKey().equals(String.valueOf(opened.key));
+    }
+
+    /** It is 0 if the file was renamed a moment ago, which its key shows. */
+    private long modifiedMs() {
+        return file.toFile().lastModified();
+    }
+
     private void cutRenamedFile(Writing writing) throws IOException {
         try (DirectoryStream<Path> siblings = Files.newDirectoryStream(markFile.getParent())) {
             for (Path sibling : siblings) {
                 // The key of a file that was deleted may have passed to any other.
                 if (writing.fileKey().equals(String.valueOf(keyOf(sibling)))
+                        && !sibling.endsWith(file.getFileName())
                         && Files.isRegularFile(sibling)
                         && Files.size(sibling) >= Math.max(writing.from(), writing.begun() ? 1 : 0)) {
                     try (Opened renamed = Opened.at(sibling)) {

@@ -1,10 +1,11 @@
 package clickledger.cli.billing;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import java.nio.file.attribute.FileTime;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,8 +60,51 @@ class FeedFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"{\"entry_id\":\"2\"}\n{\"ent", "{\"entry_id\":\"2\0\0\0", "\0\0\0"})
     void cutsOffWhatACrashLeft(String tail) throws IOException {
+        try (FeedFile feed = FeedFile.open(file)) {
+            crashAfterWriting(feed, "2");
+        }
+        Files.writeString(file, line("1") + tail);
+        FeedFile.open(file).close();
+        assertThat(Files.readString(file)).isEqualTo(line("1"));
+
+        // An earlier release's mark doesn't say whether a page was under way.
+        Path mark = file.resolveSibling("entries.ndjson.cursor");
+        Files.writeString(mark, Files.readString(mark).replace(",\"writing\":null", ""));
         Files.writeString(file, tail, APPEND);
         FeedFile.open(file).close();
+        assertThat(Files.readString(file)).isEqualTo(line("1"));
+    }
+
+    @Test
+    void leavesAloneEntriesThatWereJoinedOnWithNoCrash() throws IOException {
+        Files.writeString(file, line("0"), APPEND);
+
+        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
+        assertThat(Files.readString(file)).isEqualTo(line("1") + line("0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesAloneARotatedFileThatIsPutBack(boolean afterACrash) throws IOException {
+        Path rotated = file.resolveSibling("entries.1");
+        try (FeedFile feed = FeedFile.open(file)) {
+            Files.move(file, rotated);
+            feed.append(JsonMapper.shared().readTree("{\"entries\": [], \"next_cursor\": \"after 1\"}"));
+            if (afterACrash) {
+                crashAfterWriting(feed, "2");
+            }
+        }
+        Files.move(rotated, file, REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
+        assertThat(Files.readString(file)).isEqualTo(line("1"));
+    }
+
+    @Test
+    void aMarkThatWasWrittenByHandEmptiesNoFile() throws IOException {
+        Files.writeString(file.resolveSibling("entries.ndjson.cursor"), "{\"cursor\": \"after 1\", \"bytes\": 0}");
+
+        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
         assertThat(Files.readString(file)).isEqualTo(line("1"));
     }
 
@@ -119,25 +163,37 @@ class FeedFileTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the copy and the new file together")
-    void aCopyThatIsTakenAfterACrashAtTheFirstByteHoldsNoPieceOfAnEntry(@TempDir Path folder) throws IOException {
-        Path fresh = folder.resolve("entries");
-        try (FeedFile feed = FeedFile.open(fresh)) {
-            crashAfterWriting(feed, "1");
-        }
-        // As it was before the mark told of that byte.
-        String copy = Files.readString(fresh).substring(0, 1);
-        Path mark = folder.resolve("entries.cursor");
-        Files.writeString(mark, Files.readString(mark).replace("\"begun\":true", "\"begun\":false"));
+    void saysWhereToCutACopyThatWasTakenAfterACrashAtTheFirstByte(@TempDir Path folder) throws IOException {
+        Path fresh = crashAtTheFirstByte(folder, "{");
+        Files.copy(fresh, folder.resolve("entries.1"));
         Files.write(fresh, new byte[0]);
+
+        assertThatThrownBy(() -> FeedFile.open(fresh).close()).hasMessageContaining("first 0 bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{"})
+    void goesOnAfterACrashAtTheFirstByteWithNoRotation(String written, @TempDir Path folder) throws IOException {
+        Path fresh = crashAtTheFirstByte(folder, written);
 
         try (FeedFile feed = FeedFile.open(fresh)) {
             feed.append(page("1"));
         }
 
-        assertThat(copy + Files.readString(fresh))
-                .as("the copy and the new file together")
-                .isEqualTo(line("1"));
+        assertThat(Files.readString(fresh)).isEqualTo(line("1"));
+    }
+
+    /** Leaves a file and its mark as they are just before or after the first byte is stored. */
+    private static Path crashAtTheFirstByte(Path folder, String written) throws IOException {
+        FileTime created = FileTime.fromMillis(1_000_000);
+        Path fresh = Files.setLastModifiedTime(Files.createFile(folder.resolve("entries")), created);
+        try (FeedFile feed = FeedFile.open(fresh)) {
+            crashAfterWriting(feed, "1");
+        }
+        Path mark = folder.resolve("entries.cursor");
+        Files.writeString(mark, Files.readString(mark).replace("\"begun\":true", "\"begun\":false"));
+        Files.writeString(fresh, written);
+        return written.isEmpty() ? Files.setLastModifiedTime(fresh, created) : fresh;
     }
 
     /** A page with no cursor fails between its entries and its mark. */
