@@ -10,8 +10,9 @@ elsewhere a full disk failed the recount in place of dividing its passes.
 **Fix.** Names within quotes and comments are left alone, and paths are made absolute. A lack of room is known by DuckDB's own words for a failed write. My first pattern began with "IO Error: ", and a real
 write to `/dev/full` showed that DuckDB wraps the message.
 
-**Left.** A path that has both a backslash and one of `*?[` still fails with "No files found", since DuckDB's patterns take a backslash for a separator.
-A class that matches a backslash without holding one, `[!]-~ -[]`, was tried: it found no file, and broke paths with a backslash alone, which work. DuckDB also splits the names that it lists.
-`DatabaseTest.aFileIsReadFromAFolderWithABackslashAndABracket` is expected to fail.
+A path with both a backslash and one of `*?[` still failed with "No files found", since DuckDB's patterns take a backslash for a separator.
+A class that matches a backslash without holding one, `[!]-~ -[]`, found no file, and nor did `?`: DuckDB also splits the names that it lists.
+But it opens a pattern that matches nothing as a plain path. So `FilePatterns` gives such a path unescaped. By itself that read `a/b 1/` in place of `a\b [1]/` where both existed, so it first asks what the
+pattern matches, and refuses any other file by name.
 
 **Cost.** A write that fails for another cause is first tried again with less spill. **Tests.** `DatabaseTest`, and `OldRowsTest`, which now runs in such a folder.

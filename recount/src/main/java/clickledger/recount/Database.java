@@ -1,7 +1,6 @@
 package clickledger.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -98,7 +97,7 @@ public final class Database implements AutoCloseable {
 
     /** A file pattern that matches this file alone. */
     public static String pattern(Path file) {
-        return literal(file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+        return FilePatterns.of(List.of(file));
     }
 
     /** A table of the rows of at least one file, wherever they lie and whatever their folders are called. */
@@ -108,10 +107,7 @@ public final class Database implements AutoCloseable {
 
     /** With {@code byName} the files may differ in their columns, and one that a file lacks is null there. */
     public static String parquet(Collection<Path> files, boolean byName) {
-        return files.stream()
-                .map(Database::pattern)
-                .collect(joining(
-                        ", ", "read_parquet([", "], hive_partitioning = false, union_by_name = " + byName + ")"));
+        return "read_parquet([" + FilePatterns.of(files) + "], hive_partitioning = false, union_by_name = " + byName + ")";
     }
 
     /** Gives a name a number, or a piece of SQL. */

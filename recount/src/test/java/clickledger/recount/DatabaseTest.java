@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,9 +80,17 @@ class DatabaseTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "No files found that match the pattern")
     void aFileIsReadFromAFolderWithABackslashAndABracket(@TempDir Path parent) throws IOException {
         assertThat(readBack(parent, "a\\b [1]")).isEqualTo(7);
+    }
+
+    /** As a pattern, the path would match the other file. */
+    @Test
+    void aLookAlikeIsNeverReadInPlaceOfSuchAFile(@TempDir Path parent) throws IOException {
+        Path other = Files.createDirectories(parent.resolve("a/b 1")).resolve("rows.parquet");
+        database.execute("COPY (SELECT 8::BIGINT AS n) TO " + Database.literal(other));
+
+        assertThatThrownBy(() -> readBack(parent, "a\\b [1]")).hasMessageContaining("takes " + other);
     }
 
     private long readBack(Path parent, String folder) throws IOException {
