@@ -35,28 +35,32 @@ final class CsvRows implements RowSource {
     private static final Pattern PLAIN_NAME = Pattern.compile("(?i)\uFEFF?(\"?)click[ _.-]?id\\1");
 
     private static final Pattern DATA = Pattern.compile("(?is)\\d.*|void|retract");
+    private static final Pattern LIKELY_ID = Pattern.compile("(?=.*\\d)\\S++");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
 
     private final BufferedReader text;
     private final WantedFields fields;
     private final char separator;
+    private final List<String> aboveHeader;
     private CsvHeader header;
 
     /** Where the next row starts. */
     private long line;
 
-    private CsvRows(BufferedReader text, WantedFields fields, char separator, CsvHeader header, long headerLine) {
+    private CsvRows(BufferedReader text, WantedFields fields, char separator, CsvHeader header, List<String> aboveHeader) {
         this.text = text;
         this.fields = fields;
         this.separator = separator;
         this.header = header;
-        this.line = headerLine + 1;
+        this.aboveHeader = aboveHeader;
+        this.line = aboveHeader.size() + 2L;
     }
 
     /** Reads up to the header. */
     static CsvRows open(BufferedReader text, WantedFields fields) throws IOException {
         boolean allText = true;
+        List<String> above = new ArrayList<>();
         for (int line = 1; line <= MAX_LINES_ABOVE_HEADER; line++) {
             String content = text.readLine();
             if (content == null) {
@@ -77,8 +81,9 @@ final class CsvRows implements RowSource {
                 }
             }
             if (!names.isEmpty()) {
-                return new CsvRows(text, fields, separator, CsvHeader.of(names, fields, line), line);
+                return new CsvRows(text, fields, separator, CsvHeader.of(names, fields, line), above);
             }
+            above.add(content);
         }
         throw new IOException(
                 allText
@@ -88,6 +93,13 @@ final class CsvRows implements RowSource {
 
     @Override
     public void read(Listener listener) throws IOException {
+        for (int i = 0; i < aboveHeader.size(); i++) {
+            if (looksLikeARow(split(aboveHeader.get(i), separator))) {
+                listener.badRow(
+                        i + 1L,
+                        "it looks like a row, but is above the header; move the header to the top, or delete this line if it is a title");
+            }
+        }
         RowText rest = new RowText(text);
         while (!readToABrokenRow(rest, listener)) {
             listener.badRow(
@@ -96,6 +108,19 @@ final class CsvRows implements RowSource {
             rest.passLines(1);
             rest.rewind();
         }
+    }
+
+    /** A title lacks a required value, or has words where the id would be and at most a date beside them. */
+    private boolean looksLikeARow(List<String> values) {
+        Map<String, String> read = new HashMap<>();
+        header.columns().forEach((field, column) -> {
+            if (column < values.size() && !isEmpty(values.get(column))) {
+                read.put(field, values.get(column));
+            }
+        });
+        return read.keySet().containsAll(fields.required)
+                && (LIKELY_ID.matcher(read.getOrDefault(WantedFields.CLICK_ID, "")).matches()
+                        || read.values().stream().filter(DATA.asMatchPredicate()).count() > 1);
     }
 
     /** True if there is none. Otherwise it starts at {@link #line}. */

@@ -89,6 +89,23 @@ class FileReadingTest {
         assertThat(out).hasToString(CLICK.repeat(4));
     }
 
+    /** Sorting a file moves its header. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            import | click_id,advertiser_id,ad_id,event_time,cost_micros | 0af3,1,1,1799150403000,1 | 2027-01-05,,,,
+            import | click_id,advertiser_id,ad_id,event_time,cost_micros | abc,1,1,1799150403000,1  | 2027-01-05
+            void   | click_id                                            | 0af3                     | Suspects
+            void   | click_id                                            | b7                       | Suspects of 5 January
+            void   | event_time;click_id                                 | 1799150403000;a1         | sep=;
+            void   | click_id,event_time                                 | a1,1799150403000         | Date,2027-01-05
+            """)
+    void aRowAboveTheHeaderIsBadAndATitleIsNot(String command, String header, String row, String title)
+            throws IOException {
+        assertThat(run(command, String.join("\n", title, row, header, row), UTF_8)).isOne();
+        assertThat(err.toString().lines()).hasSize(2).first().asString().contains("rows.txt:2: ", "above the header");
+        assertThat(out.toString().lines()).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             c,1,1,2027-01-05T12:00:03Z,250.000      | cost_micros '250.000' may have decimals or thousands
