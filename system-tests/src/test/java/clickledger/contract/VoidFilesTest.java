@@ -1,5 +1,6 @@
 package clickledger.contract;
 
+import java.util.regex.Pattern;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
@@ -57,6 +58,8 @@ class VoidFilesTest {
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 17, "rotated");
+        storeAt(NOW, 18, "handed-over");
+        storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
         storeAt(NOW, 115, "weekly");
         storeAt(NOW, 16, "listed", "once");
@@ -195,11 +198,57 @@ class VoidFilesTest {
         run("void", file, successor).succeeded();
         assertThat(clicksOf(17)).isZero();
 
-        run("void", "--retract", file, successor).succeeded();
+        Command retracted = run("void", "--retract", file, successor);
 
         assertThat(clicksOf(17))
                 .as("the clicks that are billed after the retraction")
                 .isOne();
+        retracted.succeeded();
+    }
+
+    /** It may be this file under an earlier token, or another person's. */
+    @Test
+    void aRetractionFailsWhileAnotherTokensVoidFromItsPathStands() throws IOException {
+        String file = file("handed-over.csv", "click_id", "handed-over");
+        run("void", file, newToken("first")).succeeded();
+        String second = newToken("second");
+        run("void", file, second).succeeded();
+
+        Command retracted = run("void", "--retract", file, second);
+
+        assertThat(retracted.exitCode()).isOne();
+        assertThat(retracted.err()).contains("handed-over.csv:2", "stays void", "token first");
+        assertThat(clicksOf(18)).isZero();
+        List<String> stems = Pattern.compile("--verdict-id=(handed-over.csv-\\w+)")
+                .matcher(retracted.err())
+                .results()
+                .map(found -> "--verdict-id=" + found.group(1))
+                .toList();
+        run("void", "--retract", stems.get(1), file, second).succeeded();
+        assertThat(clicksOf(18)).as("with its own stem named").isZero();
+        run("void", "--retract", stems.get(0), file, second).succeeded();
+        assertThat(clicksOf(18)).isOne();
+        run("void", "--retract", file, second).succeeded();
+    }
+
+    /** The cluster gets the same requests when an answer is lost. */
+    @Test
+    void aFileThatRetractsItsOwnVoidsCanBeSentAgain() throws IOException {
+        String header = "click_id,action,verdict_id";
+        String file = file(
+                "undone.csv",
+                header,
+                "undone,void,",
+                "undone-by-id,void,u",
+                "undone,retract,",
+                "undone-by-id,retract,u");
+        run("void", file).succeeded();
+
+        assertThat(run("void", file).succeeded().out()).contains("0 accepted, 4 duplicate, 0 bad");
+
+        Command late = run("void", file("late.csv", header, "gone,void,g", "gone,retract,g", "gone,void,g"));
+        assertThat(late.err()).contains("late.csv:4", "was retracted").doesNotContain("late.csv:2");
+        assertThat(clicksOf(19)).isEqualTo(3);
     }
 
     @Test

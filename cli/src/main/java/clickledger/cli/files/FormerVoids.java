@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.ApiException;
@@ -26,8 +27,24 @@ import tools.jackson.databind.node.MissingNode;
 record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     private static final int NOT_FOUND = 404;
 
-    /** The ids of those that are not retracted. It blocks. */
-    List<String> of(Verdict row) {
+    /**
+     * Voids that are not retracted.
+     *
+     * @param own the ids of the file's
+     * @param otherTokens the names of the other tokens that gave one from the file's path
+     */
+    record Standing(List<String> own, List<String> otherTokens) {}
+
+    /** It blocks. */
+    Standing of(Verdict row) {
+        Map<Boolean, List<JsonNode>> byOwn = standing(row).stream()
+                .collect(Collectors.partitioningBy(verdict -> hasIdFrom(ids, verdict)));
+        return new Standing(
+                byOwn.getOrDefault(true, List.of()).stream().map(FormerVoids::idOf).distinct().toList(),
+                byOwn.getOrDefault(false, List.of()).stream().map(FormerVoids::authorOf).toList());
+    }
+
+    private List<JsonNode> standing(Verdict row) {
         JsonNode story = storyOfClickOf(row);
         if (isAnothers(story, row)) {
             return List.of();
@@ -40,14 +57,16 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
         return story.path("verdicts")
                 .valueStream()
                 .filter(verdict -> isVoid(verdict) && !retracted.contains(idOf(verdict)))
-                .filter(verdict -> idOf(verdict).equals(ids.of(advertiserOf(verdict), timeOf(verdict))))
+                .filter(verdict -> hasIdFrom(ids, verdict) || hasIdFrom(ids.under(authorOf(verdict)), verdict))
                 .filter(verdict -> row.advertiserId() == null
                         || advertiserOf(verdict) == null
                         || row.advertiserId().equals(advertiserOf(verdict)))
                 .filter(verdict -> isOnClickOf(story, verdict))
-                .map(FormerVoids::idOf)
-                .distinct()
                 .toList();
+    }
+
+    private static boolean hasIdFrom(VerdictIds ids, JsonNode verdict) {
+        return idOf(verdict).equals(ids.of(advertiserOf(verdict), timeOf(verdict)));
     }
 
     /** A row that has given a void means that void's click, whichever its id and time would name now. */
@@ -137,6 +156,10 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
 
     private static boolean isVoid(JsonNode verdict) {
         return verdict.required("action").asString().equals("void");
+    }
+
+    private static String authorOf(JsonNode verdict) {
+        return verdict.path("author").asString("");
     }
 
     private static String idOf(JsonNode verdict) {

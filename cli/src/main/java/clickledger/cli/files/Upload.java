@@ -38,15 +38,26 @@ final class Upload<T> {
         }
 
         CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
+
+        /** Whether a row below may show this failure to be a mere repeat. */
+        default boolean mayBeRepeat(Outcome outcome) {
+            return false;
+        }
+
+        /** Asked of such a row once the rest of its file is submitted, or as many rows as can share its request. */
+        default boolean isRepeat(T item) {
+            return false;
+        }
     }
 
     /** {@code bad} rows could not be read or were rejected; {@code unconfirmed} ones may or may not be stored. */
     record Summary(long rows, long accepted, long duplicate, long pending, long bad, long unconfirmed) {}
 
-    private record Sent(Path file, long line, CompletableFuture<Outcome> outcome) {}
+    private record Sent<T>(Path file, long line, @Nullable T item, CompletableFuture<Outcome> outcome) {}
 
     private static final int MAX_UNSETTLED = 50_000;
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final CompletableFuture<Outcome> UNSENT =
             CompletableFuture.completedFuture(new Outcome(Outcome.Status.ACCEPTED, null, null));
 
@@ -54,7 +65,7 @@ final class Upload<T> {
     private final FileOptions options;
     private final Times times;
     private final Output output;
-    private final Deque<Sent> unsettled = new ArrayDeque<>();
+    private final Deque<Sent<T>> unsettled = new ArrayDeque<>();
     private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
     private long rows;
     private long progressAtNs = System.nanoTime();
@@ -109,7 +120,7 @@ final class Upload<T> {
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }
-                        add(new Sent(file, line, submit(client, item)));
+                        add(new Sent<>(file, line, item, submit(client, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));
                     }
@@ -118,7 +129,7 @@ final class Upload<T> {
                 @Override
                 public void badRow(long line, String problem) {
                     Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-                    add(new Sent(file, line, CompletableFuture.completedFuture(rejected)));
+                    add(new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
                 }
             });
         } catch (IOException e) {
@@ -130,7 +141,7 @@ final class Upload<T> {
 
     private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, T item) {
         if (kind.isLeftOut(item)) {
-            return CompletableFuture.completedFuture(new Outcome(Outcome.Status.DUPLICATE, null, null));
+            return CompletableFuture.completedFuture(DUPLICATE);
         }
         if (client != null) {
             return kind.submit(client, item);
@@ -139,7 +150,7 @@ final class Upload<T> {
         return UNSENT;
     }
 
-    private void add(Sent sent) {
+    private void add(Sent<T> sent) {
         rows++;
         unsettled.add(sent);
         settle(MAX_UNSETTLED);
@@ -148,9 +159,12 @@ final class Upload<T> {
     /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
     private void settle(int leave) {
         while (unsettled.size() > leave
-                || (!unsettled.isEmpty() && unsettled.getFirst().outcome().isDone())) {
-            Sent sent = unsettled.removeFirst();
+                || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
+            Sent<T> sent = unsettled.removeFirst();
             Outcome outcome = sent.outcome().join();
+            if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {
+                outcome = DUPLICATE;
+            }
             counts.merge(outcome.status(), 1L, Long::sum);
             if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
                 String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
@@ -162,6 +176,10 @@ final class Upload<T> {
                         "%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
             }
         }
+    }
+
+    private boolean isKnown(Sent<T> sent) {
+        return sent.outcome().isDone() && !kind.mayBeRepeat(sent.outcome().join());
     }
 
     private long count(Outcome.Status status) {

@@ -40,11 +40,13 @@ public record VerdictFiles(
      *
      * @param ids the file's, if the row gives no id of its own
      * @param isListedDuplicate whether it is an attempt that a listing shows as not billed
+     * @param retractionsAbove how many earlier rows retract its verdict
      */
     record Item(
             @JsonUnwrapped Verdict verdict,
             @JsonIgnore @Nullable VerdictIds ids,
-            @JsonIgnore boolean isListedDuplicate) {}
+            @JsonIgnore boolean isListedDuplicate,
+            @JsonIgnore int retractionsAbove) {}
 
     private static final int FAILED = 3;
     private static final int LOOK_UPS_AT_ONCE = 16;
@@ -65,6 +67,9 @@ public record VerdictFiles(
 
         /** The stems and click ids of the rows that retract, in files that may also void. */
         private final Set<List<String>> retracted = new HashSet<>();
+
+        /** How often each verdict id and click id was retracted so far, in files that may also void. */
+        private final Map<List<String>, Integer> retractions = new HashMap<>();
 
         /** Unknown in a dry run. */
         private @Nullable String author;
@@ -131,7 +136,19 @@ public record VerdictFiles(
                             advertiserId,
                             publicWhy != null ? publicWhy : publicReason),
                     ofFile,
-                    isListedDuplicate(row));
+                    isListedDuplicate(row),
+                    retractions.getOrDefault(List.of(id, clickId), 0));
+        }
+
+        @Override
+        public boolean mayBeRepeat(Outcome outcome) {
+            return "retracted".equals(outcome.code());
+        }
+
+        /** A void that the file itself goes on to retract was not meant to stand. */
+        @Override
+        public boolean isRepeat(Item item) {
+            return retractions.getOrDefault(keyOf(item.verdict()), 0) > item.retractionsAbove();
         }
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
@@ -144,6 +161,9 @@ public record VerdictFiles(
         public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
             CompletableFuture<Outcome> outcome = submitAnew(client, verdict);
+            if (!retract && verdict.action() != Verdict.Action.VOID) {
+                retractions.merge(keyOf(verdict), 1, Integer::sum);
+            }
             VerdictIds ofFile = item.ids();
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = outcome.thenComposeAsync(
@@ -172,6 +192,10 @@ public record VerdictFiles(
         }
     }
 
+    private static List<String> keyOf(Verdict verdict) {
+        return List.of(verdict.verdictId(), verdict.clickId());
+    }
+
     private static boolean isListedDuplicate(InputRow row) {
         Cell status = row.cells().get("status");
         return status != null
@@ -198,13 +222,31 @@ public record VerdictFiles(
     private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar) {
         CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(soFar);
         try {
-            return weight(soFar) == FAILED ? outcome : retractAlso(former.client(), row, former.of(row), outcome);
+            if (weight(soFar) == FAILED) {
+                return outcome;
+            }
+            FormerVoids.Standing standing = former.of(row);
+            outcome = retractAlso(former.client(), row, standing.own(), outcome);
+            return standing.otherTokens().isEmpty()
+                    ? outcome
+                    : outcome.thenApply(own ->
+                            weightier(own, staysVoid(former.ids(), standing.otherTokens().getFirst())));
         } catch (ApiException failure) {
             return CompletableFuture.completedFuture(new Outcome(
                     Outcome.Status.RETRY,
                     "unknown",
                     "can't tell whether this file has another void on the click: " + failure.getMessage()));
         }
+    }
+
+    /** Only the user knows whether that was this file under an earlier token, or another person's. */
+    private static Outcome staysVoid(VerdictIds ids, String otherToken) {
+        return new Outcome(
+                Outcome.Status.REJECTED,
+                "conflict",
+                "the click stays void, since the token " + otherToken + " voided it from this path; to withdraw that too,"
+                        + " retract with --verdict-id=" + ids.under(otherToken).stem() + ", and to leave it, with"
+                        + " --verdict-id=" + ids.stem());
     }
 
     private static CompletableFuture<Outcome> retractAlso(

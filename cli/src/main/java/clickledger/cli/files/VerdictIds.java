@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The verdict ids of a file's rows that give none: a stem, then the row's advertiser and time if it has them. So a mended
  * row, and a second click with the same id, is a verdict of its own.
+ *
+ * @param file null if the user has named the stem
  */
-record VerdictIds(String stem) {
+record VerdictIds(String stem, @Nullable Path file) {
     private static final int MAX_ID_CHARACTERS = 128;
     private static final int MAX_NAME_CHARACTERS = 72;
     private static final int HASH_DIGITS = 12;
 
     static VerdictIds named(String verdictId) {
-        return new VerdictIds(verdictId);
+        return new VerdictIds(verdictId, null);
     }
 
     /**
@@ -31,7 +33,12 @@ record VerdictIds(String stem) {
                 ? "-"
                 : file.toAbsolutePath().normalize().toString();
         String hash = author == null ? "?".repeat(HASH_DIGITS) : hash(author + "\n" + place);
-        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash);
+        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash, file);
+    }
+
+    /** The ids that these rows would have if another token sent them. */
+    VerdictIds under(String author) {
+        return file == null ? this : ofFile(file, author);
     }
 
     String of(@Nullable Long advertiserId, @Nullable Instant eventTime) {
