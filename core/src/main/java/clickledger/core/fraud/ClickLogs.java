@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
@@ -31,6 +32,7 @@ record ClickLogs(
         Runnable requireWanted,
         @Nullable Integer checkedPeriod) {
     private static final long TIMEOUT_MS = 10_000;
+    private static final int VERDICTS_A_PAGE = 5000;
 
     ClickLogs(ReplicaContext context, Runnable requireWanted) {
         this(context, requireWanted, null);
@@ -111,6 +113,18 @@ record ClickLogs(
                             part.sums().forEach(into);
                             return part.nextPosition();
                         })));
+    }
+
+    /** Gives one author's verdicts between two positions of a shard. */
+    CompletableFuture<?> verdicts(int shard, String author, long from, long end, Consumer<VerdictRow> into) {
+        return walk(
+                from,
+                end,
+                at -> ask(shard, new Search.SelectVerdicts(author, at, end, VERDICTS_A_PAGE))
+                        .thenApply(part -> {
+                            part.verdicts().forEach(into);
+                            return part.nextPosition();
+                        }));
     }
 
     /** Repeats a step, which gives the next position, up to the end. */

@@ -38,7 +38,8 @@ public final class RuleRewind {
         Outcome outcome = retractedSince
                 ? now.rule().outcome().in(State.RETRACTING, null)
                 : then.rule().outcome();
-        Work work = then.work();
+        // The later figures may have dropped the earlier outbox's late voids already.
+        Work work = retractedSince ? then.work().withOutboxCosts(null) : then.work();
         // A retraction must also find the voids that were stored meanwhile, which lie past the earlier pass.
         boolean firstVoidsSince =
                 work.voidsFrom().isEmpty() && !now.work().voidsFrom().isEmpty();

@@ -1,5 +1,7 @@
 package clickledger.core.fraud;
 
+import clickledger.core.model.ItemStatus;
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.StoreVerdicts;
@@ -59,6 +61,9 @@ final class RuleRunner {
     private List<List<ClickKey>> sentOutbox = List.of();
 
     private final BitSet storedOn = new BitSet();
+
+    /** Whether one of those voids is not known to have found its click. */
+    private boolean inDoubt;
 
     /** While retracting, for each shard: the position before which all voids are withdrawn, and that past the last. */
     private List<Long> withdrawnTo = List.of();
@@ -121,6 +126,12 @@ final class RuleRunner {
 
     /** Gives how long to pause before the next. */
     private CompletableFuture<Long> step(Stored stored) {
+        List<List<Long>> costs = stored.work().outboxCosts();
+        if (inDoubt && costs != null) {
+            return new LateVoids(logs, stored.rule(), stored.work(), costs)
+                    .costs()
+                    .thenCompose(late -> uncount(stored, late));
+        }
         if (stored.rule().outcome().state() == State.RETRACTING) {
             return retract(stored);
         }
@@ -142,6 +153,7 @@ final class RuleRunner {
         if (!outbox.equals(sentOutbox)) {
             sentOutbox = outbox;
             storedOn.clear();
+            inDoubt = false;
         }
         return logs.each(shard -> outbox.isEmpty() || storedOn.get(shard)
                 ? completedFuture(null)
@@ -150,7 +162,28 @@ final class RuleRunner {
                                 outbox.get(shard).stream()
                                         .map(click -> voidOf(rule, click))
                                         .toList())
-                        .thenRun(() -> storedOn.set(shard)));
+                        .thenAccept(allAccepted -> {
+                            inDoubt |= !allAccepted;
+                            storedOn.set(shard);
+                        }));
+    }
+
+    /** Takes the voids that came too late out of the figures, and empties the outbox so that this happens once. */
+    private CompletableFuture<Long> uncount(Stored stored, List<Long> lateCosts) {
+        if (lateCosts.isEmpty()) {
+            inDoubt = false;
+            return step(stored);
+        }
+        Work work = stored.work();
+        Outcome before = stored.rule().outcome();
+        Outcome outcome = new Outcome(
+                before.state(),
+                before.voidedClicks() - lateCosts.size(),
+                lateCosts.stream().map(BigInteger::valueOf).reduce(before.voidedCostMicros(), BigInteger::subtract),
+                before.checkedThroughMs(),
+                null);
+        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), List.of())))
+                .thenApply(_ -> 0L);
     }
 
     /** The event time in its id tells apart two clicks that had one id, days apart. */
@@ -210,7 +243,10 @@ final class RuleRunner {
             return completedFuture(pauseMs);
         }
         loggedAtMs = loop.elapsedMs();
-        return table.propose(new Stepped(id, outcome, toVoid(clicks, work, pass)))
+        List<List<Long>> costs = all.isEmpty() || logs.context().formatVersion() < 2
+                ? null
+                : clicks.stream().map(RuleRunner::costs).toList();
+        return table.propose(new Stepped(id, outcome, toVoid(clicks, work, pass).withOutboxCosts(costs)))
                 .thenApply(_ -> pauseMs);
     }
 
@@ -317,12 +353,18 @@ final class RuleRunner {
                 .thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Done> store(int shard, List<Verdict> verdicts) {
-        CompletableFuture<Done> done = completedFuture(Done.DONE);
+    /** Gives whether all were accepted. */
+    private CompletableFuture<Boolean> store(int shard, List<Verdict> verdicts) {
+        CompletableFuture<Boolean> done = completedFuture(true);
         return verdicts.isEmpty()
                 ? done
                 : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts, List.of(), true)))
-                        .thenApply(_ -> Done.DONE);
+                        .thenApply(answer -> IntStream.range(0, verdicts.size())
+                                .allMatch(place -> answer.status(place) == ItemStatus.ACCEPTED));
+    }
+
+    private static List<Long> costs(List<Attempt> clicks) {
+        return clicks.stream().map(Attempt::costMicros).toList();
     }
 
     private static List<ClickKey> keys(List<Attempt> clicks) {

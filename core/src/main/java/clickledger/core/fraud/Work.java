@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import org.jspecify.annotations.Nullable;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.io.Since;
 import java.util.List;
@@ -12,19 +13,25 @@ import java.util.List;
  * @param voidsFrom for each click shard, a position before the rule's first void that is not withdrawn; empty until it is known
  * @param outbox for each click shard, the clicks whose voids may not be stored yet; or empty
  * @param reviewed how many of the {@link Review.Asked requests for a review} are answered
+ * @param outboxCosts the costs of the outbox's clicks, if the rule's figures count them already
  */
 record Work(
         long step,
         Pass pass,
         List<Long> voidsFrom,
         List<List<ClickKey>> outbox,
-        @Since(1) long reviewed) {
+        @Since(1) long reviewed,
+        @Since(2) @Nullable List<List<Long>> outboxCosts) {
+    Work(long step, Pass pass, List<Long> voidsFrom, List<List<ClickKey>> outbox, long reviewed) {
+        this(step, pass, voidsFrom, outbox, reviewed, null);
+    }
+
     Work withVoidsFrom(List<Long> positions) {
-        return new Work(step, pass, positions, outbox, reviewed);
+        return new Work(step, pass, positions, outbox, reviewed, outboxCosts);
     }
 
     Work next() {
-        return new Work(step + 1, pass, voidsFrom, outbox, reviewed);
+        return new Work(step + 1, pass, voidsFrom, outbox, reviewed, outboxCosts);
     }
 
     Work next(Pass newPass, List<Long> newVoidsFrom, List<List<ClickKey>> newOutbox) {
@@ -32,6 +39,10 @@ record Work(
     }
 
     Work withReviewed(long times) {
-        return new Work(step, pass, voidsFrom, outbox, times);
+        return new Work(step, pass, voidsFrom, outbox, times, outboxCosts);
+    }
+
+    Work withOutboxCosts(@Nullable List<List<Long>> costs) {
+        return new Work(step, pass, voidsFrom, outbox, reviewed, costs);
     }
 }

@@ -24,7 +24,6 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -372,9 +371,8 @@ class RuleLifeTest {
 
         assertThat(outcome(1).state()).isEqualTo(State.DONE);
         assertThat(shard.netClicks()).isEqualTo(5001);
-        assertThat(outcome(1).voidedClicks())
-                .as("with the voids that it had logged")
-                .isEqualTo(5000 + 3);
+        assertThat(outcome(1).voidedClicks()).isEqualTo(3);
+        assertThat(outcome(1).voidedCostMicros()).isEqualTo(3 * 5);
     }
 
     @Test
@@ -400,7 +398,6 @@ class RuleLifeTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks that the rule says it voided")
     void aRuleCountsNoVoidThatCameTooLateForItsClick() {
         click(1, START_MS, 3);
         moveTo(START_MS + 58 * DAY_MS);
@@ -415,6 +412,36 @@ class RuleLifeTest {
         assertThat(outcome(1).voidedClicks())
                 .as("the clicks that the rule says it voided")
                 .isEqualTo(3 - shard.netClicks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVoidWhoseAnswerWasLostCountsOnlyIfItCameInTime(boolean inTime) {
+        click(1, START_MS, 3);
+        long nowMs = START_MS + 58 * DAY_MS;
+        moveTo(nowMs);
+        click(1, nowMs, 1);
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+        create(between(START_MS, nowMs + 1));
+        moveTo(START_MS + 60 * DAY_MS + (inTime ? 0 : 1));
+        interception = request -> {
+            if (!(request instanceof StoreVerdicts)) {
+                return null;
+            }
+            shard.call(request);
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no answer"));
+        };
+        control.loop().run(5000);
+        moveTo(START_MS + 63 * DAY_MS);
+
+        interception = _ -> null;
+        control.loop().run(5000);
+
+        int voided = inTime ? 4 : 1;
+        assertThat(shard.netClicks()).isEqualTo(4 - voided);
+        assertThat(outcome(1).state()).isEqualTo(State.DONE);
+        assertThat(outcome(1).voidedClicks()).isEqualTo(voided);
+        assertThat(outcome(1).voidedCostMicros()).isEqualTo(voided * 5);
     }
 
     @Test
