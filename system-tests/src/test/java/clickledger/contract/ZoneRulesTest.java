@@ -1,5 +1,7 @@
 package clickledger.contract;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +12,11 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.support.Command;
 import clickledger.support.Ports;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster keeps the zone's rules of its creation, whatever the JDK's say later. */
@@ -26,15 +26,15 @@ class ZoneRulesTest {
     @TempDir
     Path folder;
 
-    @Test
-    @KnownIssue(failsWith = "differs from a fresh recount for advertiser 1, ad 1 on 2027-01-05")
-    void aSoundExportVerifiesAfterAChangeOfLaw() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoundExportVerifiesAfterAChangeOfLaw(boolean clocksGoBack) throws IOException {
         Path directory = folder.resolve("cluster");
         LocalCluster local = LocalCluster.create(
                 directory,
                 Ports.free(),
                 new LocalCluster.Shape(1, NOW, Map.of("memory.heap", "512m", "memory.ids", "64m")));
-        keepAnHourAhead(local.node(1));
+        keepAnHourAhead(local.node(1), clocksGoBack);
         Path export = folder.resolve("export");
         try (ManualCluster cluster = new ManualCluster(local, NOW)) {
             // By the cluster's rules it is on the 6th, and by the JDK's on the 5th.
@@ -57,11 +57,13 @@ class ZoneRulesTest {
     }
 
     /** As if the zone had been an hour ahead of UTC by the rules that were known at creation. */
-    private static void keepAnHourAhead(LocalNode node) throws IOException {
+    private static void keepAnHourAhead(LocalNode node, boolean clocksGoBack) throws IOException {
         ClusterDefinition given = ClusterDefinition.read(node.configDir());
         ClusterSpec spec = given.spec();
+        BillingCalendar.Offset ahead = new BillingCalendar.Offset(0, 3_600_000);
+        BillingCalendar.Offset back = new BillingCalendar.Offset(Instant.parse("2027-01-06T10:00:00Z").toEpochMilli(), 0);
         BillingCalendar calendar = new BillingCalendar(
-                spec.calendar().zone(), spec.calendar().graceMs(), List.of(new BillingCalendar.Offset(0, 3_600_000)));
+                spec.calendar().zone(), spec.calendar().graceMs(), clocksGoBack ? List.of(ahead, back) : List.of(ahead));
         new ClusterDefinition(
                         new ClusterSpec(
                                 spec.clusterId(),

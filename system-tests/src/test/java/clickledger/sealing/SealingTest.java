@@ -138,7 +138,7 @@ class SealingTest {
         assertThat(new String(document, UTF_8)).isEqualTo("""
                 {"format":2,"cluster_id":"test","period":"2027-07-01","zone":"Z","start_ms":1814400000000,\
                 "end_ms":1814486400000,"cut_ms":1814490000000,"currency":"USD","currency_digits":2,"clicks":5,\
-                "cost_micros":500,"rules_version":%d,"series":"test","gaps":[],\
+                "cost_micros":500,"rules_version":%d,"series":"test","gaps":[],"uneven_days":{},\
                 "recount":{"attempts":5,"invalid":0,"duplicates":0,"conflicts":0,"voided":0,\
                 "prior_period_clicks":0,"prior_period_cost_micros":0,"unmatched_verdicts":0,"adjustments":0,\
                 "adjusted_clicks":0,"adjusted_cost_micros":0},"click_shards":[{"cut_position":5,"files":1,\

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgers one for each ledger shard, in order
  * @param previousHash the hash of the seal before it; 64 zeros for the first
  * @param hash of its {@link SealDocument}
+ * @param statesDays whether that says how long the days before it were
  * @param rulesVersion the newest rules of counting that the recount knew
  * @param gaps those of the restores that the period followed
  */
@@ -36,7 +37,8 @@ public record Seal(
         String previousHash,
         String hash,
         @Since(1) @Nullable Integer rulesVersion,
-        @Since(1) @Nullable List<Gap> gaps) {
+        @Since(1) @Nullable List<Gap> gaps,
+        @Since(2) boolean statesDays) {
 
     /** Whether it has the hashes of the invoices and of the evidence. */
     public boolean commitsToTables() {

@@ -16,9 +16,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A seal as the one line of JSON whose SHA-256 is the seal's hash, so that anyone can check it with {@code sha256sum}.
- * These bytes never change for a given format.
+ * These bytes never change for a given seal.
  */
 public final class SealDocument {
+    /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
+    private static final int SERVICE_DAYS = 130;
+
     private SealDocument() {}
 
     public static byte[] bytes(ClusterSpec spec, Seal seal) {
@@ -38,6 +41,9 @@ public final class SealDocument {
         if (seal.commitsToTables()) {
             document.put("rules_version", seal.rulesVersion()).put("series", ClusterSpec.seriesOf(seal.clusterId()));
             writeGaps(document.putArray("gaps"), Objects.requireNonNull(seal.gaps()));
+        }
+        if (seal.statesDays()) {
+            writeUnevenDays(document.putObject("uneven_days"), spec.calendar(), seal.period());
         }
         writeRecount(document.putObject("recount"), seal.recount());
         ArrayNode archives = document.putArray("click_shards");
@@ -74,6 +80,16 @@ public final class SealDocument {
 
     static String hash(ClusterSpec spec, Seal seal) {
         return Sha256.hex(List.of(bytes(spec, seal)));
+    }
+
+    /** They fix the borders of the days that prior-period lines are for, whatever a reader's zone rules say. */
+    private static void writeUnevenDays(ObjectNode into, BillingCalendar calendar, int period) {
+        for (int day = period - SERVICE_DAYS; day < period; day++) {
+            long lengthMs = calendar.startMs(day + 1) - calendar.startMs(day);
+            if (lengthMs != BillingCalendar.DAY_MS) {
+                into.put(BillingCalendar.name(day), lengthMs);
+            }
+        }
     }
 
     private static void writeRecount(ObjectNode into, Reconciliation recount) {

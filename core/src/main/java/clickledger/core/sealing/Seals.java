@@ -27,7 +27,8 @@ public final class Seals {
             List<Result> recounts,
             List<HashedPeriod> hashed,
             List<Gap> gaps,
-            @Nullable Seal previous) {
+            @Nullable Seal previous,
+            int formatVersion) {
         List<ClosedPeriod> closes = hashed.stream().map(HashedPeriod::closed).toList();
         List<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
         Reconciliation reconciliation = reconcile(recounts, closes);
@@ -49,7 +50,8 @@ public final class Seals {
                 previous == null ? NO_PREVIOUS_HASH : previous.hash(),
                 hash,
                 ClickRules.VERSION,
-                gaps);
+                gaps,
+                formatVersion >= 2);
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 

@@ -60,6 +60,6 @@ class SealChainTest {
                 .toList();
         Reconciliation none = new Reconciliation(0, 0, 0, 0, 0, 0, ZERO, 0, ZERO, 0, 0, ZERO, 0, 0, ZERO);
         return new Seal(
-                clusterId, period, "USD", 0, 0, 0, 0, ZERO, none, List.of(), ledgers, "", "" + period, null, null);
+                clusterId, period, "USD", 0, 0, 0, 0, ZERO, none, List.of(), ledgers, "", "" + period, null, null, false);
     }
 }

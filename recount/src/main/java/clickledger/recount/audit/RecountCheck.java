@@ -14,7 +14,6 @@ import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -169,20 +168,8 @@ final class RecountCheck {
         database.set("rows", "(" + rows + ")");
         database.set("start_ms", seal.startMs());
         database.set("period", "DATE " + Database.literal(seal.period()));
-        database.set(
-                "starts_ms",
-                IntStream.range(0, OLDEST_SERVICE_DAYS)
-                        .mapToObj(back -> back == 0 ? seal.startMs() : startMs(back))
-                        .toList());
+        database.set("starts_ms", seal.dayStartsMs(OLDEST_SERVICE_DAYS));
         database.execute("CREATE VIEW " + view + " AS\n" + Database.script("audit-lines"));
-    }
-
-    private long startMs(int daysBack) {
-        return seal.period()
-                .minusDays(daysBack)
-                .atStartOfDay(ZoneId.of(seal.zone()))
-                .toInstant()
-                .toEpochMilli();
     }
 
     /** A view of the table over all ledger shards. */

@@ -1,5 +1,8 @@
 package clickledger.recount.audit;
 
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Map;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.Rules;
@@ -12,7 +15,11 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What an export's {@code seal.json} says. Format 1 lacks what may be null. */
+/**
+ * What an export's {@code seal.json} says. Older seals lack what may be null.
+ *
+ * @param unevenDays the lengths in ms of the earlier days that didn't last 24 h
+ */
 public record SealedPeriod(
         int format,
         @Nullable Integer rulesVersion,
@@ -26,6 +33,7 @@ public record SealedPeriod(
         int currencyDigits,
         long clicks,
         BigInteger costMicros,
+        @Nullable Map<LocalDate, Long> unevenDays,
         Recount recount,
         @Nullable List<Gap> gaps,
         List<ClickShard> clickShards,
@@ -78,6 +86,7 @@ public record SealedPeriod(
             @Nullable String evidenceSha256) {}
 
     private static final int FORMAT = 2;
+    private static final long DAY_MS = 86_400_000;
     private static final int SERIES_LENGTH = 8;
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -110,6 +119,19 @@ public record SealedPeriod(
     /** The series of its invoices' numbers. */
     public String series() {
         return clusterId.substring(0, Math.min(SERIES_LENGTH, clusterId.length()));
+    }
+
+    /** The starts of the period and of the days before it, latest first. */
+    List<Long> dayStartsMs(int days) {
+        List<Long> startsMs = new ArrayList<>(List.of(startMs));
+        for (int back = 1; back < days; back++) {
+            LocalDate day = period.minusDays(back);
+            startsMs.add(
+                    unevenDays == null
+                            ? day.atStartOfDay(ZoneId.of(zone)).toInstant().toEpochMilli()
+                            : startsMs.getLast() - unevenDays.getOrDefault(day, DAY_MS));
+        }
+        return startsMs;
     }
 
     PeriodBorders borders() {

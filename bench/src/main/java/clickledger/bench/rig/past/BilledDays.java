@@ -1,5 +1,6 @@
 package clickledger.bench.rig.past;
 
+import clickledger.core.io.FormatVersion;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
@@ -111,7 +112,7 @@ final class BilledDays {
                 List.of(),
                 null);
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
-        previous = Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous);
+        previous = Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous, FormatVersion.newest());
         control.apply(new ControlContext.Entry("periods", previous));
     }
 
