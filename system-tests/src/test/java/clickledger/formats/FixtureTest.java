@@ -327,6 +327,12 @@ class FixtureTest {
         cluster.store("/v1/clicks", List.of(click("not-yet", 1, 1, cluster.now(), 1), farmed));
         cluster.publish();
         eventually().untilAsserted(() -> assertThat(rules(cluster)).contains("1 farm watching 41"));
+        // A rule counts a click before its void is stored, and a void after the cut is billed to the next day.
+        for (String clickId : List.of("not-yet", "farmed-again")) {
+            eventually()
+                    .alias(clickId + " is void")
+                    .until(() -> cluster.node(1).read("/v1/clicks?click_id=" + clickId).required("void").asBoolean());
+        }
     }
 
     private static void assertTheOpenDayBills(ManualCluster cluster, long clicks) {
