@@ -107,7 +107,8 @@ public final class Database implements AutoCloseable {
 
     /** With {@code byName} the files may differ in their columns, and one that a file lacks is null there. */
     public static String parquet(Collection<Path> files, boolean byName) {
-        return "read_parquet([" + FilePatterns.of(files) + "], hive_partitioning = false, union_by_name = " + byName + ")";
+        return "read_parquet([" + FilePatterns.of(files) + "], hive_partitioning = false, union_by_name = " + byName
+                + ")";
     }
 
     /** Gives a name a number, or a piece of SQL. */

@@ -62,21 +62,34 @@ function criteriaOf(values, from = "", to = "") {
 }
 
 /**
- * The node answers the same terms from the same token with the rule that it has, and voids nothing anew.
+ * This token's rules over the same times.
  * @param {Api.Criteria} criteria
  * @param {AbortSignal} signal
  */
-async function noticeOfRepeat(criteria, signal) {
+async function earlierRules(criteria, signal) {
   /** @type {{rules: Api.Rule[]}} */
   const { rules } = await getAll("/v1/rules", "rules", {}, signal);
-  const same = rules.find(
+  return rules.filter(
     (rule) =>
       rule.created_by === session().identity.name &&
-      !rule.retracted_at &&
-      rule.state !== "failed" &&
       Date.parse(rule.from) === Date.parse(criteria.from) &&
-      Date.parse(rule.to) === Date.parse(criteria.to) &&
-      OTHER_TERMS.every((term) => (rule[term] ?? null) === (criteria[term] ?? null)),
+      Date.parse(rule.to) === Date.parse(criteria.to),
+  );
+}
+
+/** @param {Api.Rule} rule */
+function hasEnded(rule) {
+  return Boolean(rule.retracted_at) || rule.state === "failed";
+}
+
+/**
+ * The node answers the same terms from the same token with the rule that it has, and voids nothing anew.
+ * @param {Api.Criteria} criteria
+ * @param {Api.Rule[]} earlier
+ */
+function noticeOfRepeat(criteria, earlier) {
+  const same = earlier.find(
+    (rule) => !hasEnded(rule) && OTHER_TERMS.every((term) => (rule[term] ?? null) === (criteria[term] ?? null)),
   );
   return (
     same &&
@@ -94,7 +107,7 @@ async function noticeOfRepeat(criteria, signal) {
  * @param {AbortSignal} signal
  */
 async function preview(criteria, signal) {
-  const repeat = await noticeOfRepeat(criteria, signal);
+  const repeat = noticeOfRepeat(criteria, await earlierRules(criteria, signal));
   if (repeat) return repeat;
   /** @type {Api.Preview} */
   const touched = await post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
@@ -128,7 +141,8 @@ async function preview(criteria, signal) {
  * @param {AbortSignal} signal
  */
 async function apply(criteria, touched, signal) {
-  const repeat = await noticeOfRepeat(criteria, signal);
+  const earlier = await earlierRules(criteria, signal);
+  const repeat = noticeOfRepeat(criteria, earlier);
   if (repeat) return repeat;
   const consequence = [
     `It voids ${counted(touched.clicks, "click")} worth `,
@@ -136,8 +150,10 @@ async function apply(criteria, touched, signal) {
     ` ${session().billing.currency}, and matching clicks that arrive later. It can be retracted whole.`,
   ];
   if (!(await confirmed(signal, "Apply the rule", consequence))) return null;
+  // All tries share the key, from any node's page, until their rule has ended. The node adds the token and the terms.
+  const key = `console-${earlier.filter(hasEnded).length}`;
   /** @type {Api.Rule} */
-  const rule = await write("/v1/rules", criteria);
+  const rule = await write("/v1/rules", criteria, { "Idempotency-Key": key });
   if (!signal.aborted) go(href(path`/rules/${rule.rule_id}`));
   return null;
 }

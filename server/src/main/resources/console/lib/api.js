@@ -69,10 +69,11 @@ export async function getAll(path, field, query, signal) {
  * @param {string} path
  * @param {object | undefined} value
  * @param {AbortSignal} signal
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
-export async function post(path, value, signal) {
-  const body = await call(path, { method: "POST", body: value && JSON.stringify(value), signal });
+export async function post(path, value, signal, headers) {
+  const body = await call(path, { method: "POST", body: value && JSON.stringify(value), signal, headers });
   return parseExactly(await body.text());
 }
 
@@ -80,11 +81,12 @@ export async function post(path, value, signal) {
  * A request that changes something, and is safe to repeat. Only a refusal shows that it had no effect.
  * @param {string} path
  * @param {object} [value]
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
-export async function write(path, value) {
+export async function write(path, value, headers) {
   try {
-    return await post(path, value, AbortSignal.timeout(WRITE_TIMEOUT_MS));
+    return await post(path, value, AbortSignal.timeout(WRITE_TIMEOUT_MS), headers);
   } catch (error) {
     if (!(error instanceof ApiError) || (error.status > 0 && error.status < 500)) throw error;
     const lead = "The outcome is unknown: this may have taken effect, or still may. It is safe to try again.";
@@ -113,6 +115,7 @@ export async function download(path, query, fileName) {
  */
 async function call(url, request) {
   const headers = {
+    ...request.headers,
     Authorization: `Bearer ${token.get()}`,
     "Content-Type": "application/json",
     [END_MARK_HEADER]: END_MARK,

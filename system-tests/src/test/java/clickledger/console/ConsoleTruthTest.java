@@ -378,6 +378,45 @@ class ConsoleTruthTest {
         assertThat(browser.text("main")).doesNotContain("Apply this rule");
     }
 
+    /** The first try lies in a paused node, and runs when the rule of the second has been retracted. */
+    @Test
+    void aLateTryBringsNoRetractedRuleBack() {
+        storeClicks(150, "late-try");
+        browser.script("""
+                const real = window.real = fetch;
+                window.fetch = async (url, request) => {
+                    if (url !== '/v1/rules' || request.method !== 'POST') return real(url, request);
+                    sessionStorage.held = JSON.stringify({method: 'POST', headers: request.headers, body: request.body});
+                    throw new TypeError('no answer');
+                }""");
+        applyInThePage(150);
+        browser.sees("It is safe to try again");
+        browser.reload();
+        applyInThePage(150);
+        browser.sees("Clicks voided 1");
+        browser.click("Retract this rule");
+        browser.click("Retract the rule");
+        browser.sees("All its voids are withdrawn");
+
+        browser.script("""
+                fetch('/v1/rules', JSON.parse(sessionStorage.held))
+                    .then((answer) => answer.json())
+                    .then((rule) => document.body.append(`The late try found it ${rule.state}`))""");
+
+        browser.seesIn("body", "The late try found it retracted");
+        applyInThePage(150);
+        browser.sees("Clicks voided 1", "Retract this rule");
+    }
+
+    private static void applyInThePage(long advertiser) {
+        browser.open("/rules/new");
+        browser.setTime("from", "2027-11-09T12:00");
+        browser.setTime("to", "2027-11-09T13:00");
+        browser.type("advertiser_id", Long.toString(advertiser) + Keys.ENTER);
+        browser.click("Apply this rule");
+        browser.click("Apply the rule");
+    }
+
     @Test
     void aRuleSaysThatItCountsClicksThatWereVoidAlready() {
         storeClicks(47, "void-before", "void-by-rule");

@@ -1,6 +1,5 @@
 package clickledger.contract;
 
-import java.util.regex.Pattern;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

@@ -1,7 +1,5 @@
 package clickledger.contract;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster keeps the zone's rules of its creation, whatever the JDK's say later. */
 class ZoneRulesTest {
@@ -61,9 +61,12 @@ class ZoneRulesTest {
         ClusterDefinition given = ClusterDefinition.read(node.configDir());
         ClusterSpec spec = given.spec();
         BillingCalendar.Offset ahead = new BillingCalendar.Offset(0, 3_600_000);
-        BillingCalendar.Offset back = new BillingCalendar.Offset(Instant.parse("2027-01-06T10:00:00Z").toEpochMilli(), 0);
+        BillingCalendar.Offset back =
+                new BillingCalendar.Offset(Instant.parse("2027-01-06T10:00:00Z").toEpochMilli(), 0);
         BillingCalendar calendar = new BillingCalendar(
-                spec.calendar().zone(), spec.calendar().graceMs(), clocksGoBack ? List.of(ahead, back) : List.of(ahead));
+                spec.calendar().zone(),
+                spec.calendar().graceMs(),
+                clocksGoBack ? List.of(ahead, back) : List.of(ahead));
         new ClusterDefinition(
                         new ClusterSpec(
                                 spec.clusterId(),

@@ -331,7 +331,10 @@ class FixtureTest {
         for (String clickId : List.of("not-yet", "farmed-again")) {
             eventually()
                     .alias(clickId + " is void")
-                    .until(() -> cluster.node(1).read("/v1/clicks?click_id=" + clickId).required("void").asBoolean());
+                    .until(() -> cluster.node(1)
+                            .read("/v1/clicks?click_id=" + clickId)
+                            .required("void")
+                            .asBoolean());
         }
     }
 

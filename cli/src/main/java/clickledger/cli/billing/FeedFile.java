@@ -54,7 +54,11 @@ final class FeedFile implements AutoCloseable {
      * @param begun whether a file's first byte was stored, so that an empty file must have been emptied since
      * @param modifiedMs the file's time before the page, which shows the same of a byte that the mark has not told of yet
      */
-    record Writing(String fileKey, long from, boolean begun, @Nullable Long modifiedMs) {}
+    record Writing(
+            String fileKey,
+            long from,
+            boolean begun,
+            @Nullable Long modifiedMs) {}
 
     /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
     private record Opened(
@@ -202,9 +206,8 @@ final class FeedFile implements AutoCloseable {
             boolean sameFile =
                     mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == opened.checksumAt(mark.bytes());
             // With no bytes to check, only its key tells the file from one whose entries won't come again.
-            boolean mayBeUnfinished = mark.bytes() > 0
-                    ? writing != null || isOfEarlierRelease
-                    : writing != null && isOpened(writing);
+            boolean mayBeUnfinished =
+                    mark.bytes() > 0 ? writing != null || isOfEarlierRelease : writing != null && isOpened(writing);
             if (!sameFile || (size > mark.bytes() && !(mayBeUnfinished && opened.hasOnlyOnePageAfter(mark.bytes())))) {
                 throw changedByAnother();
             }

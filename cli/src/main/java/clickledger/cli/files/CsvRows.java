@@ -48,7 +48,8 @@ final class CsvRows implements RowSource {
     /** Where the next row starts. */
     private long line;
 
-    private CsvRows(BufferedReader text, WantedFields fields, char separator, CsvHeader header, List<String> aboveHeader) {
+    private CsvRows(
+            BufferedReader text, WantedFields fields, char separator, CsvHeader header, List<String> aboveHeader) {
         this.text = text;
         this.fields = fields;
         this.separator = separator;
@@ -119,8 +120,13 @@ final class CsvRows implements RowSource {
             }
         });
         return read.keySet().containsAll(fields.required)
-                && (LIKELY_ID.matcher(read.getOrDefault(WantedFields.CLICK_ID, "")).matches()
-                        || read.values().stream().filter(DATA.asMatchPredicate()).count() > 1);
+                && (LIKELY_ID
+                                .matcher(read.getOrDefault(WantedFields.CLICK_ID, ""))
+                                .matches()
+                        || read.values().stream()
+                                        .filter(DATA.asMatchPredicate())
+                                        .count()
+                                > 1);
     }
 
     /** True if there is none. Otherwise it starts at {@link #line}. */

@@ -1,6 +1,5 @@
 package clickledger.cli.files;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.ApiException;
@@ -10,6 +9,7 @@ import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -37,11 +37,16 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
 
     /** It blocks. */
     Standing of(Verdict row) {
-        Map<Boolean, List<JsonNode>> byOwn = standing(row).stream()
-                .collect(Collectors.partitioningBy(verdict -> hasIdFrom(ids, verdict)));
+        Map<Boolean, List<JsonNode>> byOwn =
+                standing(row).stream().collect(Collectors.partitioningBy(verdict -> hasIdFrom(ids, verdict)));
         return new Standing(
-                byOwn.getOrDefault(true, List.of()).stream().map(FormerVoids::idOf).distinct().toList(),
-                byOwn.getOrDefault(false, List.of()).stream().map(FormerVoids::authorOf).toList());
+                byOwn.getOrDefault(true, List.of()).stream()
+                        .map(FormerVoids::idOf)
+                        .distinct()
+                        .toList(),
+                byOwn.getOrDefault(false, List.of()).stream()
+                        .map(FormerVoids::authorOf)
+                        .toList());
     }
 
     private List<JsonNode> standing(Verdict row) {

@@ -158,8 +158,7 @@ final class Upload<T> {
 
     /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
     private void settle(int leave) {
-        while (unsettled.size() > leave
-                || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
+        while (unsettled.size() > leave || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
             Sent<T> sent = unsettled.removeFirst();
             Outcome outcome = sent.outcome().join();
             if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {

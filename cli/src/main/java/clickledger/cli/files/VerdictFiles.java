@@ -229,8 +229,8 @@ public record VerdictFiles(
             outcome = retractAlso(former.client(), row, standing.own(), outcome);
             return standing.otherTokens().isEmpty()
                     ? outcome
-                    : outcome.thenApply(own ->
-                            weightier(own, staysVoid(former.ids(), standing.otherTokens().getFirst())));
+                    : outcome.thenApply(own -> weightier(
+                            own, staysVoid(former.ids(), standing.otherTokens().getFirst())));
         } catch (ApiException failure) {
             return CompletableFuture.completedFuture(new Outcome(
                     Outcome.Status.RETRY,
@@ -244,7 +244,8 @@ public record VerdictFiles(
         return new Outcome(
                 Outcome.Status.REJECTED,
                 "conflict",
-                "the click stays void, since the token " + otherToken + " voided it from this path; to withdraw that too,"
+                "the click stays void, since the token " + otherToken
+                        + " voided it from this path; to withdraw that too,"
                         + " retract with --verdict-id=" + ids.under(otherToken).stem() + ", and to leave it, with"
                         + " --verdict-id=" + ids.stem());
     }

@@ -101,7 +101,8 @@ class FileReadingTest {
             """)
     void aRowAboveTheHeaderIsBadAndATitleIsNot(String command, String header, String row, String title)
             throws IOException {
-        assertThat(run(command, String.join("\n", title, row, header, row), UTF_8)).isOne();
+        assertThat(run(command, String.join("\n", title, row, header, row), UTF_8))
+                .isOne();
         assertThat(err.toString().lines()).hasSize(2).first().asString().contains("rows.txt:2: ", "above the header");
         assertThat(out.toString().lines()).hasSize(1);
     }

@@ -1,7 +1,7 @@
 package clickledger.core.fraud;
 
-import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.mending.AfterCheck;

@@ -36,7 +36,9 @@ record LateVoids(ClickLogs logs, Rule rule, Work work, List<List<Long>> outboxCo
         }
         return logs.verdicts(shard, rule.author(), work.voidsFrom().get(shard), end.position(), row -> {
                     Long timeMs = row.verdict().eventTimeMs();
-                    if (row.verdict().action() == Verdict.Action.VOID && timeMs != null && reaches(row.stampMs(), timeMs)) {
+                    if (row.verdict().action() == Verdict.Action.VOID
+                            && timeMs != null
+                            && reaches(row.stampMs(), timeMs)) {
                         late.remove(new ClickKey(row.verdict().clickId(), timeMs));
                     }
                 })

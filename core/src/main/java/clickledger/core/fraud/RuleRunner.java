@@ -1,7 +1,5 @@
 package clickledger.core.fraud;
 
-import clickledger.core.model.ItemStatus;
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.StoreVerdicts;
@@ -14,8 +12,8 @@ import clickledger.core.fraud.RuleTable.Stepped;
 import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -26,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,9 +1,9 @@
 package clickledger.core.fraud;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.io.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a new leader needs to go on with a rule. Voids are logged here before they are sent, so every void that any

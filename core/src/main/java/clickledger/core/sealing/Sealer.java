@@ -127,8 +127,14 @@ final class Sealer {
                                 recounts.get(recounter.shard().index())))
                 .thenCompose(_ -> each(ledgers, ledger -> close(ledger, billed.get(ledger.index()))))
                 .thenCompose(this::hash)
-                .thenCompose(hashed -> control.propose(
-                        Seals.of(context.spec(), period, recounts, hashed, gaps.gapsOf(period), previous, context.formatVersion())));
+                .thenCompose(hashed -> control.propose(Seals.of(
+                        context.spec(),
+                        period,
+                        recounts,
+                        hashed,
+                        gaps.gapsOf(period),
+                        previous,
+                        context.formatVersion())));
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */

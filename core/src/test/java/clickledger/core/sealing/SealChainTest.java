@@ -60,6 +60,21 @@ class SealChainTest {
                 .toList();
         Reconciliation none = new Reconciliation(0, 0, 0, 0, 0, 0, ZERO, 0, ZERO, 0, 0, ZERO, 0, 0, ZERO);
         return new Seal(
-                clusterId, period, "USD", 0, 0, 0, 0, ZERO, none, List.of(), ledgers, "", "" + period, null, null, false);
+                clusterId,
+                period,
+                "USD",
+                0,
+                0,
+                0,
+                0,
+                ZERO,
+                none,
+                List.of(),
+                ledgers,
+                "",
+                "" + period,
+                null,
+                null,
+                false);
     }
 }

@@ -1,14 +1,14 @@
 package clickledger.recount.audit;
 
-import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.Map;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.Rules;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -88,8 +88,8 @@ class ReadsTest {
             number += invoices;
         }
         Reconciliation recount = new Reconciliation(50, 2, 6, 3, 1, 0, HUGE, 41, HUGE, 4, 41, HUGE, 5, 0, HUGE);
-        Seal seal =
-                new Seal("test", DAY, "USD", 0, 0, 0, 41, HUGE, recount, List.of(), ledgers, "00", "ab", 1, List.of(), false);
+        Seal seal = new Seal(
+                "test", DAY, "USD", 0, 0, 0, 41, HUGE, recount, List.of(), ledgers, "00", "ab", 1, List.of(), false);
         cluster.on(GetPeriod.class, (_, read) -> {
             if (read.period() < DAY || read.period() > DAY + 1) {
                 throw new Refusal(Refusal.Code.NOT_FOUND, "no such period");

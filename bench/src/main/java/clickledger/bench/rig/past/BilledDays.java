@@ -1,10 +1,10 @@
 package clickledger.bench.rig.past;
 
-import clickledger.core.io.FormatVersion;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
@@ -112,7 +112,8 @@ final class BilledDays {
                 List.of(),
                 null);
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
-        previous = Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous, FormatVersion.newest());
+        previous =
+                Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous, FormatVersion.newest());
         control.apply(new ControlContext.Entry("periods", previous));
     }
 
