@@ -47,7 +47,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H14 | Fifteen minutes of `retry` after a stop | product rule | The wait keeps one bad time server from sealing the future, and `clock --confirm` ends it. |
 | H15 | Network threads as the bottleneck | speed or feature | By reading; not run again. A request that waits in a socket is not yet confirmed, so only time is lost. A refusal costs those threads half of what taking it does, so it would not shorten the wait for long. More nodes do. [lean-gateway](2027-01-06-lean-gateway.md) |
 | H16 | Slow work on the click loop | speed or feature | By reading; not reproduced. Both are reads that end, the void's after 0.4 s by arithmetic. A task that holds the loop for 1.5 s moves the lead, and so does a disk with [slow reads](2027-01-07-slow-reads-keep-the-lead.md). |
-| H17 | A round trip of over 0.6 s | attempt failed | Shown at 0.8 s on real nodes. A longer wait for a first answer moved the limit by three quarters and did not remove it; not landed. [long-round-trip](2027-01-07-long-round-trip.md) |
+| H17 | A round trip of over 0.6 s | fixed | The waits follow the round trip. Three real nodes serve and fail over at 0.8 s; a write's 4 s still set a limit. `LongRoundTripTest`; [long-round-trip](2027-01-07-long-round-trip.md) |
 | H18 | Ten million names, and a crash in a move | speed or feature | By reading; neither half was run. The names last for over 20 years, and ext4's `large_dir` lifts the limit. The crash leaves a sound file on the data disk, which costs its space; deleting `SHARD/moving` moves it. |
 | S1 | Certificates can't be revoked | speed or feature | Revoking certificates is a feature. `ShutOutTest` shows that a removed or replaced machine is refused, but a stolen key is not; docs/security.md says so. |
 | S2 | A node that is cut off honours tokens | fixed in part | After an hour; a restart renews it. See [cut-off-node-honours-tokens](2027-01-07-cut-off-node-honours-tokens.md). |

@@ -15,6 +15,11 @@ public interface Effects {
         return term + 1;
     }
 
+    /** How much longer than usual to wait for an answer, because the other members are far away. Safety doesn't rest on it. */
+    default int distanceTicks() {
+        return 0;
+    }
+
     /** A number from 0 to {@code bound - 1}. */
     int random(int bound);
 }

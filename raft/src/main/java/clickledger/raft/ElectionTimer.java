@@ -31,6 +31,7 @@ final class ElectionTimer {
 
     /** The wait is random, so that two members that have split a vote don't do so again. */
     void awaitElection() {
-        ticksLeft = tuning.electionTicks() + effects.random(tuning.electionTicks() / 2 + 1);
+        int ticks = tuning.electionTicks() + effects.distanceTicks();
+        ticksLeft = ticks + effects.random(ticks / 2 + 1);
     }
 }

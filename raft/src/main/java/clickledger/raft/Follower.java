@@ -26,6 +26,8 @@ public final class Follower {
         this.output = output;
         this.tuning = tuning;
         nextIndex = log.lastIndex() + 1;
+        // Only its first answer takes a round trip. Later ones come as often as heartbeats go.
+        silentTicks = -output.distanceTicks();
     }
 
     public MemberId id() {

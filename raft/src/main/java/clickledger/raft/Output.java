@@ -21,6 +21,10 @@ final class Output {
     }
 
     /** For a message that promises nothing about this member's disk. */
+    int distanceTicks() {
+        return effects.distanceTicks();
+    }
+
     void send(MemberId to, Message message) {
         effects.send(to, message);
     }

@@ -3,9 +3,10 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,6 @@ class LongRoundTripTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a click is confirmed within two minutes")
     void alsoOverOneOf800Ms() {
         assertConfirmsOver(800);
     }
@@ -38,6 +38,15 @@ class LongRoundTripTest {
 
         assertThat(world.scheduler().runUntil(() -> !writers.confirmed.isEmpty(), 120_000))
                 .as("a click is confirmed within two minutes")
+                .isTrue();
+        assertThat(world.scheduler().runUntil(() -> world.nodes().stream().allMatch(Node::ready), 120_000))
+                .as("every node gets ready")
+                .isTrue();
+
+        world.group(ShardId.click(0)).leaders().getFirst().node().crash();
+        writers.sendAttempts(List.of(new Attempt("d", 1, 1, nowMs, 1000, null)));
+        assertThat(world.scheduler().runUntil(() -> writers.confirmed.size() == 2, 30_000))
+                .as("the survivors confirm a click")
                 .isTrue();
     }
 }

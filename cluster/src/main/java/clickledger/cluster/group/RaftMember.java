@@ -70,6 +70,7 @@ public final class RaftMember {
     private @Nullable StateMachine stateMachine;
     private Fitness fitness = new Fitness(false, false, false, false);
     private long maxBacklogBytes = Long.MAX_VALUE;
+    private long distanceMs;
     private long fedIndex = -1;
     private long releasedIndex;
     private long trimmedAwayIndex = -1;
@@ -252,6 +253,11 @@ public final class RaftMember {
                 raft.trim(index);
             });
         }
+    }
+
+    /** How much longer than usual it is to wait for votes, and for a follower's first answer. */
+    public void setDistance(long allowanceMs) {
+        distanceMs = allowanceMs;
     }
 
     public void fail(Throwable cause) {
@@ -452,6 +458,11 @@ public final class RaftMember {
         public long termAfter(long term) {
             long nowMs = machine.wallClock().millis();
             return nowMs > term ? nowMs : term + 1 + random(MAX_TERM_STEP);
+        }
+
+        @Override
+        public int distanceTicks() {
+            return (int) (distanceMs / RaftNetwork.TICK_MS);
         }
 
         @Override

@@ -87,6 +87,7 @@ final class MemberWatch {
     }
 
     void check(@Nullable ReplicaRun run) {
+        member.setDistance(services.peers().distanceMs());
         if (run != null && !run.hasCaughtUp()) {
             checkCaughtUp(run);
         }
@@ -123,7 +124,10 @@ final class MemberWatch {
         if (inDoubt && !leadership.isElected() && application.isDone()) {
             // A failure only means that there is no leader in reach, and the next check asks again.
             application = services.shards()
-                    .callLeader(keeper.shard, lineage.application(), SECOND_MS)
+                    .callLeader(
+                            keeper.shard,
+                            lineage.application(),
+                            SECOND_MS + 2 * services.peers().distanceMs())
                     .thenAcceptAsync(this::accept, services.loop());
         }
     }
@@ -177,7 +181,8 @@ final class MemberWatch {
     }
 
     private boolean commitsNothing() {
-        long overdueMs = leadership.stalledMs() - STEP_DOWN_MS;
+        long overdueMs =
+                leadership.stalledMs() - STEP_DOWN_MS - services.peers().distanceMs();
         return overdueMs >= 0 && overdueMs >= services.raft().awaitedBytes() / THIN_LINK_BYTES_PER_MS;
     }
 

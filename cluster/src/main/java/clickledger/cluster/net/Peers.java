@@ -42,6 +42,7 @@ public final class Peers {
     private final NodeClock clock;
     private final Rounds rounds;
     private final DistantLeaders distantLeaders = new DistantLeaders();
+    private final Distance distance = new Distance();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
@@ -160,6 +161,11 @@ public final class Peers {
         return cutOffFrom;
     }
 
+    /** What to add to a wait for two round trips. It is nothing unless some node is far away. */
+    public long distanceMs() {
+        return distance.allowanceMs();
+    }
+
     public void onLeadersChanged(Runnable listener) {
         leaderListeners.add(listener);
     }
@@ -209,9 +215,13 @@ public final class Peers {
         Futures.whenDone(transport.call(node, own, TIMEOUT_MS), (answer, failure) -> {
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
+                distance.answered(node, loop.elapsedMs() - sentMs);
                 note(node, answer);
-            } else if (loop.elapsedMs() - sentMs >= TIMEOUT_MS) {
-                transport.reset(node);
+            } else {
+                distance.failed(node);
+                if (loop.elapsedMs() - sentMs >= TIMEOUT_MS) {
+                    transport.reset(node);
+                }
             }
             // Only now, or the last heartbeat of a machine that is gone would count for its successor.
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
