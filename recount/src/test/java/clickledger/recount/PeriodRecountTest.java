@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -81,6 +82,34 @@ class PeriodRecountTest {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
+    }
+
+    /** Each retry has a time of its own, and the void gives that of a retry. */
+    @Test
+    @KnownIssue(failsWith = "Out of Memory Error")
+    void norWhenThatIdIsVoided() {
+        int rows = 3_000_000;
+        List<SegmentFiles> manifest =
+                List.of(generate(0, rows, "repeat('x', 36)", "5", "${now} - range"), voidAt(rows, "${now} - 7"));
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.partitions().values()).singleElement().matches(totals -> totals.voided() == 1);
+        }
+    }
+
+    private SegmentFiles voidAt(long position, String time) {
+        Path file = folder.resolve("verdicts-1.parquet");
+        long stampMs = START_MS + position / 1000;
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            database.set("file", Database.literal(file));
+            database.set("now", START_MS);
+            database.execute("""
+                    COPY (SELECT %d::BIGINT AS position, %d::BIGINT AS stamp_ms, repeat('x', 36) AS click_id, 'v' AS verdict_id,
+                        'void' AS action, (%s)::BIGINT AS event_time_ms, NULL::BIGINT AS advertiser_id, 2::BIGINT AS rules_version)
+                    TO ${file}""".formatted(position, stampMs, time));
+        }
+        SegmentFiles.File verdicts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
+        return new SegmentFiles(1, position, position + 1, stampMs, stampMs, null, verdicts);
     }
 
     @Test
@@ -268,14 +297,18 @@ class PeriodRecountTest {
 
     /** One of several segments of equal size. The id and the cost are SQL, in which {@code range} is the position. */
     private SegmentFiles generate(int number, long rows, String id, String cost) {
+        return generate(number, rows, id, cost, "${now}");
+    }
+
+    private SegmentFiles generate(int number, long rows, String id, String cost, String time) {
         Path file = folder.resolve("attempts-" + number + ".parquet");
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
             database.set("file", Database.literal(file));
             database.set("now", START_MS);
             database.execute("""
                     COPY (SELECT range AS position, ${now} + range // 1000 AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
-                        1::BIGINT AS advertiser_id, ${now} AS event_time_ms, %s::BIGINT AS cost_micros FROM range(%d, %d))
-                    TO ${file}""".formatted(id, cost, number * rows, (number + 1) * rows));
+                        1::BIGINT AS advertiser_id, %s AS event_time_ms, %s::BIGINT AS cost_micros FROM range(%d, %d))
+                    TO ${file}""".formatted(id, time, cost, number * rows, (number + 1) * rows));
         }
         SegmentFiles.File attempts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
         return new SegmentFiles(

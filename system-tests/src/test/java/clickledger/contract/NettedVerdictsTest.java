@@ -5,6 +5,7 @@ import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,26 @@ class NettedVerdictsTest {
         cluster.publish();
 
         assertThat(rows(entriesOf(19), "reason", "clicks")).isEqualTo(expected);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the causes of the 201st turn are complete")
+    void aTurnPastThoseThatItsStoryTellsIsExplained() {
+        cluster.store("/v1/clicks", List.of(click("untold", 20, 1, NOON, 250_000)));
+        cluster.store(
+                "/v1/verdicts",
+                IntStream.range(0, 201).mapToObj(n -> turn("untold", n)).toList());
+        cluster.publish();
+        List<JsonNode> entries = entriesOf(20);
+        assertThat(entries).hasSize(1 + 201);
+
+        JsonNode explained = cluster.node(1)
+                .read("/v1/advertisers/20/ledger/"
+                        + entries.getLast().required("entry_id").asString());
+
+        assertThat(explained.required("complete").asBoolean())
+                .as("the causes of the 201st turn are complete")
+                .isTrue();
     }
 
     private static Map<String, Object> turn(String clickId, int number) {
