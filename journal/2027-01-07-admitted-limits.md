@@ -27,7 +27,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | W10 | Unexplained differences from the recount | open | Not seen in about 1,100 whole-system schedules, too few to show anything. |
 | W11 | `status` blames clocks | fixed | See [starting-clock-blamed](2027-01-07-starting-clock-blamed.md). |
 | W12 | A file cut in its last value | no fix possible | By argument: a number that is cut at the end of a file, or an id whose digits became zeros, is byte for byte a valid one. |
-| W13 | Stories past 100 verdicts | open | Not worked on. Past the limit, entries are still right (`NettedVerdictsTest`, 300 turns); only their causes are cut. |
+| W13 | Stories past 100 verdicts | open | Reproduced at 201 turns; no fix tried. The entries are right, and only their causes are cut. [turns-past-the-story](2027-01-07-turns-past-the-story.md). Paging a story would be a feature. |
 | W14 | A restored rule's voids | fixed | See [restored-rule-keeps-voids](2027-01-07-restored-rule-keeps-voids.md). |
 | W15 | The chance that digests agree | open | Not worked on. |
 | W16 | A wrong index of old rows | fixed | `WrongRecountTest`, `RecountServiceTest`; [wrong-index-that-stays](2027-01-07-wrong-index-that-stays.md). |
@@ -35,7 +35,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H2 | Replicas that are all outvoted | fixed in part | In part: replicas that are outvoted on anything newer than their stored checkpoint replay and need no copy (`threeReplicasThatAreOutvotedAtOnceNeedNoCopy`). One whose stored checkpoint is outvoted, and whose peers lose theirs, still halts. |
 | H3 | A newcomer gives way to its old log | fixed | Shown by a script, then cured by the candidate's pre-vote. RecoveryTest.aNewcomerThatGaveWayToItsOldLogComesBackWhenItsVoteIsNeeded; [newcomer-needed](2027-01-07-newcomer-needed.md). A second loss during the joint change itself still stalls. |
 | H4 | Most logs of a shard are lost | fixed | With an operator's word. See [two-emptied-disks](2027-01-07-two-emptied-disks.md). |
-| H5 | An id with millions of rows | open | Not reproduced. docs/runbooks.md already says to raise `recount.memory` or `recount.spill`. |
+| H5 | An id with millions of rows | open | Reproduced with 3 million event times in 128 MiB and no spill; no fix tried. [stuck-sender-and-a-void](2027-01-07-stuck-sender-and-a-void.md) |
 | H6 | No seal under load | fixed | Probably the recount's nice value ([seal-on-a-busy-machine](2027-01-07-seal-on-a-busy-machine.md)). Twice, saturated nodes with 2 cores sealed about 25 s after the cut, without injected faults; not repeated on separate machines. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | H7 | A page that is damaged everywhere | fixed | Only the gateway's message that needs the file is refused, after one stop; shown before and after on three nodes. `ClickLeaderTest`; [page-damaged-everywhere](2027-01-07-page-damaged-everywhere.md) |
 | H8 | A verdict run that is lost everywhere | open | Not worked on. |
@@ -55,16 +55,16 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | S4 | `admin` without `seen-tokens` | fixed | See [admin-without-its-file](2027-01-07-admin-without-its-file.md). |
 | S5 | No limit on rates | speed or feature | A limit on requests a second would be a feature. Memory and turns are already bounded by token. |
 | S6 | No encryption, and a short key | speed or feature | Encryption would be a feature. The key's length was not worked on. |
-| S7 | What one export can't prove | open | Not worked on. |
+| S7 | What one export can't prove | open | No fix is possible for carried rows: an export with a forged row is what an honest cluster writes for another past, so only `--earlier` can tell (`CarriedRowsTest`). A seal of format 1 can't gain hashes. Page indexes were not worked on. |
 | S8 | 100,000 tokens | fixed | See [limit-of-tokens](2027-01-07-limit-of-tokens.md). |
-| O1 | Changes that can't be explained | fixed in part | Netting is fixed. Causes past 62 days (the export has them) and a restored click's entry that is not `complete` were not worked on. |
+| O1 | Changes that can't be explained | fixed in part | Netting is fixed. Causes past 62 days are the product's rule, and the export has them. A restored click's entry that is not `complete` was not worked on. |
 | O2 | Promises that other rows contradict | open | The promises point to the known issues, which is no fix. |
 | O3 | Gaps of over 2 s | open | Kills and isolations cost 0.3 to 0.5 s at light load on 3 and 5 nodes. The gaps at full load were not reproduced. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | O4 | Slow rebuilds at saturation | speed or feature | Not measured again, so the cause is still unknown. docs/internals/fault-tests.md now states it. |
-| O5 | A rule with 500,000 bursts | open | Not worked on. |
+| O5 | A rule with 500,000 bursts | product rule | By reading: past 500,000 bursts the rule and its preview fail aloud, and its voids so far can be retracted. A later void is credited on a later invoice, so sealing needn't wait. `RuleMemoryTest` shows the like failure for lack of heap. Not run at 500,000. |
 | O6 | An unguarded way back in an upgrade | open | No guard was added; it is a risk for a future format change, stated in docs/internals/formats.md. The way back to 62b83da was not run for this row. |
 | O7 | A replay holds up live clicks | speed or feature | By reading; not run. Live clicks under a replaying token wait or get `retry`, and none is lost. A token of its own for the replay avoids it. [id-lookups](2027-01-06-id-lookups.md) |
-| O8 | Frozen zone rules | open | `verify` fails a sound export, shown on a real node by ZoneRulesTest (@KnownIssue); no fix tried. [verify-after-a-change-of-law](2027-01-07-verify-after-a-change-of-law.md) |
+| O8 | Frozen zone rules | fixed | A seal states the lengths of the days before it. Seals from before format version 2 still need the old rules. [verify-after-a-change-of-law](2027-01-07-verify-after-a-change-of-law.md) |
 | O9 | Stale pages | fixed | docs/internals/fault-tests.md names the later runs and their missing seal; raft-log.md, consensus.md and the page on scrubbing point to the fixes. "Not mended" in consensus-checks (line 293) is left, as its fix was not confirmed. |
 | T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |
 | T2 | The simulation keeps marks | fixed in part | In part: ForkSchedule puts a machine back unnoticed on the real replicas, and demands every confirmed item and exact seals. IdentitySchedule (lists, which have no rescue) still allows lost entries, and DiskFaults.putBackOldCopy still keeps its marks. |
