@@ -1,4 +1,4 @@
-# After a fork, a node ignores later changes of tokens (open)
+# After a fork, a node ignored later changes of tokens
 
 **Found by** the independent check of the fixes, made by a model.
 
@@ -8,6 +8,11 @@ A token is then revoked, with no unreached node in the answer. Node 1 still acce
 **Cause.** `TokenCache` asks for the changes after its version, and that version never goes down. `TokenTable` answers an asker who is ahead with no changes and the asker's own version.
 So the node skips as many changes of the winning history as it was ahead.
 
-**Not fixed.** No fix has been tried. Comparing versions would not be enough, since the winning history may have caught up before the node asks.
+The same followed `lost-disks-are-gone`, on a node that kept running.
 
-**Test.** `TokenCacheTest.aRevocationAfterAForkReachesANodeThatFollowedTheLosingHistory`, expected to fail.
+**Fix.** A node asks for the changes from one before its version, and the answer must hold the last change that it applied. If the leader's doesn't, the node reads the table anew, and answers 503 meanwhile.
+Another replica's answer without it is ignored. No message changed, so it works in the middle of an upgrade too.
+
+Comparing versions would not be enough, since the winning history may have caught up before the node asks.
+
+**Tests.** In `TokenCacheTest`: `aRevocationAfterAForkReachesANodeThatFollowedTheLosingHistory` and `aNodeThatKeptRunningTakesTheHistoryThatTheShardWentOnWith`.

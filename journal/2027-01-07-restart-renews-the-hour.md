@@ -1,4 +1,4 @@
-# A restart gives a node that is cut off a new hour (open)
+# A restart gave a node that is cut off a new hour
 
 **Found by** the independent check of the fixes, made by a model.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The hour is counted from the start, and nothing of it is saved.
 
-**Not fixed,** and no fix was written. The node could forget `seen-tokens` when the hour ends. But it can't tell a cut from the loss of most nodes, and after a restart the operator could then not even ask it for
-its status, just when that is needed. A fix needs a saved state between the two.
+**Fix.** The node saves each whole minute for which it has been cut off in `seen-cut-off`, and a restart goes on from there. Status and health still answer. The time for which it was stopped doesn't count,
+so a cluster that was off for a day starts as before.
 
-**Test.** `TokenCacheTest.aRestartGivesANodeThatIsCutOffNoNewHour`, expected to fail.
+**What lost.** Forgetting `seen-tokens` when the hour ends: the operator could then not ask the node for its status. A mark at the hour's end alone: restarts within the hour would still renew it.
+
+**Test.** `TokenCacheTest.aRestartGivesANodeThatIsCutOffNoNewHour`.

@@ -33,7 +33,10 @@ final class SeenTokensFile {
     /** After a write that failed, the next call tries again. */
     void keep(SeenTokens now, SortedMap<String, String> operatorsNow) {
         wanted = now;
-        boolean newOperators = !operatorsNow.isEmpty() && operators.version() != now.version();
+        // After a fork one version can come twice.
+        boolean newOperators = operators.version() == now.version()
+                ? !operators.namesBySha256().equals(operatorsNow)
+                : !operatorsNow.isEmpty();
         if (newOperators) {
             operators = new SeenOperators(now.version(), new TreeMap<>(operatorsNow));
         }

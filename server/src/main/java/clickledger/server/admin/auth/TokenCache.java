@@ -53,30 +53,21 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private static final long TIMEOUT_MS = 1_500;
     private static final long FRESH_MS = 10_000;
 
-    /** Long enough to start dead nodes again. Senders repeat what is refused for a day. */
-    private static final long CUT_OFF_LIMIT_MS = 3_600_000;
-
     private final Shards shards;
     private final Config config;
     private final ByteBuffer adminHash;
-    private final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
-    private final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
     private final Worker worker;
     private final Supplier<List<NodeView>> nodes;
     private final boolean neverSeen;
     private final AtomicInteger replicaTurn = new AtomicInteger();
-    private volatile long version;
+    private volatile TokenCopy copy;
+    private volatile CompletableFuture<Done> paging = CompletableFuture.completedFuture(Done.DONE);
     private volatile long confirmedMs;
-    private volatile boolean loaded;
-    private volatile long inTouchMs;
     private volatile Admin admin;
 
     private final SeenTokensFile file;
-    private final long versionAtStart;
-    private final SeenOperators operatorsAtStart;
-
-    /** Their names by the hashes of their tokens. Used by the worker alone. */
-    private final SortedMap<String, String> operators = new TreeMap<>();
+    private final CutOffTime cutOff;
+    private volatile SeenOperators operatorsAtStart;
 
     /**
      * What it takes from the node's configuration.
@@ -112,7 +103,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     public TokenCache(Shards shards, Supplier<List<NodeView>> nodes, Config config, Worker worker) throws IOException {
         this.worker = worker;
         this.nodes = nodes;
-        inTouchMs = worker.elapsedMs();
+        cutOff = new CutOffTime(config.folder(), worker);
         confirmedMs = worker.elapsedMs() - FRESH_MS;
         this.shards = shards;
         this.config = config;
@@ -122,22 +113,23 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         SeenTokens seen = saved.orElse(SeenTokens.UNKNOWN);
         operatorsAtStart = SeenOperators.read(config.folder(), seen);
         file = new SeenTokensFile(config.folder(), worker, seen, operatorsAtStart);
-        versionAtStart = seen.version();
+        copy = new TokenCopy(seen.version());
         admin = seen.admin();
     }
 
     /** Starts to follow the control shard. */
     public void poll() {
         if (hearsMostOfControl()) {
-            inTouchMs = worker.elapsedMs();
+            cutOff.end();
         }
+        cutOff.save();
         Futures.whenDone(
                 follow().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
                 (_, failure) -> {
                     if (failure != null) {
                         LOG.debug("the tokens can't be refreshed now", failure);
                     }
-                    worker.schedule(loaded ? POLL_MS : FIRST_POLL_MS, this::poll);
+                    worker.schedule(isLoaded() ? POLL_MS : FIRST_POLL_MS, this::poll);
                 });
     }
 
@@ -148,30 +140,50 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** It doesn't wait for the disk, so one that hangs holds no revocation up. */
     private CompletableFuture<Done> follow() {
+        CompletableFuture<Done> running = paging;
+        return running.isDone() ? readPage(false) : running.thenCompose(_ -> follow());
+    }
+
+    private CompletableFuture<Done> readPage(boolean isPaging) {
         long startMs = worker.elapsedMs();
-        return shards.callLeader(ShardId.CONTROL, new ReadChanges(version, true), TIMEOUT_MS)
+        TokenCopy asker = copy;
+        TokenCopy.Place asked = asker.place();
+        return shards.callLeader(ShardId.CONTROL, asked.read(true), TIMEOUT_MS)
                 .thenComposeAsync(
                         changes -> {
-                            apply(changes, true);
-                            if (changes.more()) {
-                                return follow();
+                            if (asker == copy && !apply(asker, asked, changes, true)) {
+                                LOG.warn("the control shard has lost changes of tokens, so this node reads all anew");
+                                operatorsAtStart = SeenOperators.NONE;
+                                copy = new TokenCopy(Long.MAX_VALUE);
+                            }
+                            if (asker != copy || changes.more()) {
+                                return isPaging ? readPage(true) : page();
                             }
                             confirmedMs = startMs;
-                            inTouchMs = worker.elapsedMs();
+                            cutOff.end();
                             return CompletableFuture.completedFuture(Done.DONE);
                         },
                         worker);
     }
 
-    /** Whether it has ever been filled. */
+    /** Reads the further pages, or waits for whoever does. */
+    private CompletableFuture<Done> page() {
+        if (!paging.isDone()) {
+            return follow();
+        }
+        paging = readPage(true);
+        return paging;
+    }
+
+    /** Whether it is filled. */
     public boolean isLoaded() {
-        return loaded;
+        return copy.isLoaded();
     }
 
     @Override
     public @Nullable Caller identify(String token) {
         Caller caller = lookUp(token);
-        if (caller != null && worker.elapsedMs() - inTouchMs >= CUT_OFF_LIMIT_MS) {
+        if (caller != null && cutOff.isTooLong()) {
             throw Problem.unavailable(
                     "this node has been cut off from the control shard for an hour, and can't tell whether the token was revoked");
         }
@@ -189,12 +201,14 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             };
         }
         // A table that is half loaded may have a token's creation and not yet its revocation.
-        Caller caller = loaded ? callers.get(hash) : null;
+        TokenCopy known = copy;
+        boolean loaded = known.isLoaded();
+        Caller caller = loaded ? known.callers.get(hash) : null;
         // A sender gives up on 401 but retries on 503, so a token that may be new is not called wrong.
         if (caller == null
                 && Secrets.couldBeOne(token)
-                && !revokedNames.containsKey(hash)
-                && worker.elapsedMs() - confirmedMs >= FRESH_MS) {
+                && !known.revokedNames.containsKey(hash)
+                && (!loaded || worker.elapsedMs() - confirmedMs >= FRESH_MS)) {
             throw cannotTell();
         }
         return caller;
@@ -204,8 +218,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     @Override
     public @Nullable Caller identifyToDiagnose(String token) {
         byte[] hash = Secrets.sha256(token);
+        TokenCopy known = copy;
         String operator = operatorsAtStart.namesBySha256().get(HexFormat.of().formatHex(hash));
-        if (!loaded && operator != null && !revokedNames.containsKey(ByteBuffer.wrap(hash))) {
+        if (!known.isLoaded() && operator != null && !known.revokedNames.containsKey(ByteBuffer.wrap(hash))) {
             return new Caller(operator, Role.OPERATOR, null);
         }
         boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
@@ -215,7 +230,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     @Override
     public @Nullable String revokedName(String token) {
         ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
-        return hash.equals(adminHash) ? Token.ADMIN : revokedNames.get(hash);
+        return hash.equals(adminHash) ? Token.ADMIN : copy.revokedNames.get(hash);
     }
 
     @Override
@@ -260,37 +275,29 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         int node = serving.get(Math.floorMod(replicaTurn.getAndIncrement(), serving.size()));
-        return shards.callReplica(node, ShardId.CONTROL, new ReadChanges(version, false), TIMEOUT_MS)
+        TokenCopy asker = copy;
+        TokenCopy.Place asked = asker.place();
+        return shards.callReplica(node, ShardId.CONTROL, asked.read(false), TIMEOUT_MS)
                 .thenApplyAsync(
                         changes -> {
-                            apply(changes, false);
+                            if (asker == copy) {
+ apply(asker, asked, changes, false);
+}
                             return Done.DONE;
                         },
                         worker);
     }
 
-    private void apply(Changes changes, boolean fromLeader) {
-        // Answers may overtake each other, so some or all of these changes may have been applied, and undone since.
-        int unseen = Math.clamp(changes.version() - version, 0, changes.tokens().size());
-        List<Token> tokens = changes.tokens();
-        for (Token token : tokens.subList(tokens.size() - unseen, tokens.size())) {
-            ByteBuffer hash = ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
-            if (token.revoked() == null) {
-                callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
-                if (token.role() == Role.OPERATOR) {
-                    operators.put(token.sha256(), token.name());
-                }
-            } else {
-                revokedNames.put(hash, token.name());
-                callers.remove(hash);
-                operators.remove(token.sha256());
-            }
+    /** Says whether the changes are of the copy's history. */
+    private boolean apply(TokenCopy to, TokenCopy.Place asked, Changes changes, boolean fromLeader) {
+        if (!to.apply(asked, changes)) {
+            return false;
         }
-        version = Math.max(version, changes.version());
-        if (loaded || (!changes.more() && (fromLeader || version >= versionAtStart))) {
-            admin = revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
-            loaded = true;
-            file.keep(new SeenTokens(version, admin), operators);
+        if (to.isLoaded() || (!changes.more() && (fromLeader || to.place().version() >= to.believedFrom))) {
+            admin = to.revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
+            to.markLoaded();
+            file.keep(new SeenTokens(to.place().version(), admin), to.operators);
         }
+        return true;
     }
 }

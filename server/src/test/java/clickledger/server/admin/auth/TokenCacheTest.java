@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Disk;
@@ -21,7 +27,6 @@ import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -127,7 +132,6 @@ class TokenCacheTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the admin token after a restart")
     void aRestartGivesANodeThatIsCutOffNoNewHour() throws IOException {
         passAnHourHearing(1);
 
@@ -139,7 +143,6 @@ class TokenCacheTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the token that was revoked after the fork")
     void aRevocationAfterAForkReachesANodeThatFollowedTheLosingHistory() {
         LoneControl loser = new LoneControl(FakeCluster.SPEC);
         LoneControl winner = new LoneControl(FakeCluster.SPEC);
@@ -160,6 +163,64 @@ class TokenCacheTest {
         assertThat(cache.identify(SECRET))
                 .as("the token that was revoked after the fork")
                 .isNull();
+    }
+
+    /** As after {@code lost-disks-are-gone}. The shard may have gone further than before by the time that the node asks. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 5})
+    void aNodeThatKeptRunningTakesTheHistoryThatTheShardWentOnWith(int laterChanges) {
+        String lost = Secrets.create();
+        String created = Secrets.create();
+        LoneControl before = new LoneControl(FakeCluster.SPEC);
+        LoneControl after = new LoneControl(FakeCluster.SPEC);
+        Stream.of(before, after).forEach(control -> control.ask(creation("edge", SECRET)));
+        before.ask(creation("lost", lost));
+        IntStream.range(0, 2).forEach(i -> before.ask(creation("lost-" + i, Secrets.create())));
+        shards.on(ReadChanges.class, (_, read) -> before.ask(read));
+        cache.refresh().join();
+        after.ask(new TokenRequests.Revoke("edge", "admin", cache.adminSha256()));
+        after.ask(creation("new", created));
+        IntStream.range(0, laterChanges).forEach(i -> after.ask(creation("new-" + i, Secrets.create())));
+
+        shards.on(ReadChanges.class, (_, read) -> after.ask(read));
+        cache.refresh().join();
+
+        assertThat(cache.identify(SECRET)).isNull();
+        assertThat(cache.identify(lost)).isNull();
+        assertThat(cache.identify(created)).isNotNull();
+    }
+
+    @Test
+    void refreshesShareThePagesOfALargeTable() throws IOException {
+        cache.close();
+        cache = new TokenCache(shards, List::of, new TokenCache.Config(configDir, new byte[32], false), new Clocked());
+        LoneControl control = new LoneControl(FakeCluster.SPEC);
+        IntStream.range(0, 22_000).forEach(i -> control.ask(creation("t" + i, "secret " + i)));
+        Queue<Runnable> answers = new ArrayDeque<>();
+        AtomicInteger sentTokens = new AtomicInteger();
+        shards.on(ReadChanges.class, (_, read) -> {
+            Changes changes = control.ask(read);
+            sentTokens.addAndGet(changes.tokens().size());
+            CompletableFuture<Changes> answer = new CompletableFuture<>();
+            answers.add(() -> answer.complete(changes));
+            return answer;
+        });
+        List<CompletableFuture<?>> refreshes = new ArrayList<>(List.of(cache.refresh()));
+        answers.remove().run();
+
+        IntStream.range(0, 10).forEach(_ -> refreshes.add(cache.refresh()));
+        while (!answers.isEmpty()) {
+            answers.remove().run();
+        }
+
+        assertThat(refreshes).allMatch(refresh -> refresh.state() == Future.State.SUCCESS);
+        assertThat(cache.identify("secret 21999")).isNotNull();
+        assertThat(sentTokens).hasValueLessThan(23_000);
+    }
+
+    private static TokenRequests.Create creation(String name, String secret) {
+        return new TokenRequests.Create(
+                name, Role.INGEST, null, HexFormat.of().formatHex(Secrets.sha256(secret)), "admin");
     }
 
     @Test
@@ -342,11 +403,12 @@ class TokenCacheTest {
     void isLoadedOnlyOnceItHasAllChangesAndThenNamesRevokedTokens() {
         List<Changes> pages = List.of(
                 new Changes(List.of(token(null)), 1, true),
-                new Changes(List.of(token(ACT), revokedAdmin(FakeCluster.ADMIN)), 3, false));
+                new Changes(List.of(token(null), token(ACT), revokedAdmin(FakeCluster.ADMIN)), 3, false));
         List<Boolean> loaded = new CopyOnWriteArrayList<>();
         shards.on(ReadChanges.class, (_, read) -> {
+            assertThat(read.afterVersion()).isZero();
             loaded.add(cache.isLoaded());
-            return pages.get((int) read.afterVersion());
+            return pages.get(loaded.size() - 1);
         });
 
         cache.refresh().join();

@@ -1,0 +1,72 @@
+package clickledger.server.admin.auth;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.core.io.Format;
+import clickledger.core.replica.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** For how long a node has run while it was cut off from the control shard. A restart goes on from its whole minutes. */
+final class CutOffTime {
+    private static final Logger LOG = LoggerFactory.getLogger(CutOffTime.class);
+    private static final long MINUTE_MS = 60_000;
+
+    /** Long enough to start dead nodes again. Senders repeat what is refused for a day. */
+    private static final long LIMIT_MINUTES = 60;
+
+    private static final String FILE = "seen-cut-off";
+    private static final int FORMAT = 1;
+
+    @Format(value = "tokens.cut-off", since = 2)
+    private record Saved(long minutes) {}
+
+    private final Disk folder;
+    private final TokenCache.Worker worker;
+    private volatile long inTouchMs;
+    private long savedMinutes;
+
+    CutOffTime(Disk folder, TokenCache.Worker worker) throws IOException {
+        this.folder = folder;
+        this.worker = worker;
+        savedMinutes = SmallFile.readUnlessDamaged(folder, FILE, FORMAT, Saved.class)
+                .map(Saved::minutes)
+                .orElse(0L);
+        inTouchMs = worker.elapsedMs() - savedMinutes * MINUTE_MS;
+    }
+
+    void end() {
+        inTouchMs = worker.elapsedMs();
+    }
+
+    boolean isTooLong() {
+        return minutes() == LIMIT_MINUTES;
+    }
+
+    /** One call at a time. It doesn't wait for the disk. */
+    void save() {
+        long minutes = minutes();
+        if (minutes != savedMinutes) {
+            savedMinutes = minutes;
+            Futures.whenDone(worker.blocking(() -> write(minutes)), (_, failure) -> {
+                if (failure != null) {
+                    LOG.warn("cannot save for how long this node has been cut off: {}", failure.toString());
+                }
+            });
+        }
+    }
+
+    private long minutes() {
+        return Math.min(LIMIT_MINUTES, (worker.elapsedMs() - inTouchMs) / MINUTE_MS);
+    }
+
+    private void write(long minutes) {
+        try {
+            SmallFile.write(folder, FILE, FORMAT, new Saved(minutes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package clickledger.server.admin.auth;
+
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests.Changes;
+import clickledger.core.tokens.TokenRequests.ReadChanges;
+import clickledger.server.http.Caller;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens of one history of the control shard, by their hashes. Only the cache's worker changes it. */
+final class TokenCopy {
+    /** A version, and the change that led to it. That has a time and a hash, so no other history has it there. */
+    record Place(long version, @Nullable Token last) {
+        ReadChanges read(boolean linearizable) {
+            return new ReadChanges(Math.max(0, version - 1), linearizable);
+        }
+
+        boolean isIn(Changes changes) {
+            long index = changes.tokens().size() - 1 - (changes.version() - version);
+            return last == null
+                    || (index >= 0
+                            && index < changes.tokens().size()
+                            && last.equals(changes.tokens().get((int) index)));
+        }
+    }
+
+    final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
+    final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
+
+    /** Their names by the hashes of their tokens. Used by the worker alone. */
+    final SortedMap<String, String> operators = new TreeMap<>();
+
+    /** A replica that is no leader is believed from this version on. */
+    final long believedFrom;
+
+    private volatile Place place = new Place(0, null);
+    private volatile boolean loaded;
+
+    TokenCopy(long believedFrom) {
+        this.believedFrom = believedFrom;
+    }
+
+    Place place() {
+        return place;
+    }
+
+    /** Whether it has ever been filled. */
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    void markLoaded() {
+        loaded = true;
+    }
+
+    /** Takes the answer to a {@link Place#read}, unless that lacks a change which this copy had then. Says whether it did. */
+    boolean apply(Place asked, Changes changes) {
+        // Answers may overtake each other, so some or all of these changes may have been applied, and undone since.
+        if (!(changes.version() < place.version() ? asked : place).isIn(changes)) {
+            return false;
+        }
+        List<Token> tokens = changes.tokens();
+        int unseen = Math.clamp(changes.version() - place.version(), 0, tokens.size());
+        tokens.subList(tokens.size() - unseen, tokens.size()).forEach(this::put);
+        if (unseen > 0) {
+            place = new Place(changes.version(), tokens.getLast());
+        }
+        return true;
+    }
+
+    private void put(Token token) {
+        ByteBuffer hash = ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
+        if (token.revoked() == null) {
+            callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
+            if (token.role() == Role.OPERATOR) {
+                operators.put(token.sha256(), token.name());
+            }
+        } else {
+            revokedNames.put(hash, token.name());
+            callers.remove(hash);
+            operators.remove(token.sha256());
+        }
+    }
+}
