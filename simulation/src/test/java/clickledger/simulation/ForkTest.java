@@ -27,7 +27,6 @@ class ForkTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the confirmed revocation")
     void aRevocationOfTheLosingHistoryStands() {
         assertThat(new ForkSchedule(1).revokeInLosingHistory().revoked())
                 .as("the confirmed revocation")

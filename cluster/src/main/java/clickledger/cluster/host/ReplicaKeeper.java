@@ -140,7 +140,7 @@ final class ReplicaKeeper {
         MemberWatch current = watch;
         if (current != null && !last.isDone() && !current.member.failure().isDone()) {
             current.check(run);
-            rescue.check();
+            rescue.check(current.member.log());
             forks.check(current.member);
         }
     }

@@ -4,10 +4,10 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.RescuedAttempts;
+import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.fraud.RuleRescue;
 import clickledger.core.io.Wire;
-import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -15,6 +15,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -24,7 +25,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,8 @@ final class Rescue {
 
     private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
     private static final int FORMAT = 1;
-    private static final long TIMEOUT_MS = 5000;
+    private static final long FIRST_TIMEOUT_MS = 5000;
+    private static final long LONGEST_TIMEOUT_MS = 600_000;
     private static final long PAUSE_MS = 1000;
 
     private record Kept(byte[] request, long notBeforeMs, boolean committed) {}
@@ -54,11 +55,13 @@ final class Rescue {
     private boolean offering;
     private boolean closed;
 
-    /** Of the committed rows that were stored again, and not yet told. */
-    private long clicks;
+    private RescueReport report = new RescueReport();
 
-    private long tooOld;
-    private long verdicts;
+    /** It grows while no answer comes, since the leader's search for rows that are hours old can take minutes. */
+    private long timeoutMs = FIRST_TIMEOUT_MS;
+
+    /** Entries up to this index may be from a time of format version 1, and may be uncommitted. */
+    private long version1Index;
 
     Rescue(HostServices services, ShardId shard, Supplier<Replica.Factory> factory) {
         this.services = services;
@@ -66,11 +69,13 @@ final class Rescue {
         this.factory = factory;
         disk = services.machine().data();
         folder = shard + "/rescued";
+        version1Index = writesVersion2() ? -1 : Long.MAX_VALUE;
     }
 
     /** Completes once the replica may drop them. */
     CompletableFuture<Done> keep(Salvage.@Nullable State own, List<LogPayload> entries, Salvage.@Nullable State next) {
-        return inTurn(() -> write(own, entries, next)).thenApply(any -> {
+        boolean missesAreNoted = version1Index < 0;
+        return inTurn(() -> write(own, entries, next, missesAreNoted)).thenApply(any -> {
             mayHoldLots |= any;
             return Done.DONE;
         });
@@ -80,7 +85,10 @@ final class Rescue {
         return !mayHoldLots && !offering;
     }
 
-    void check() {
+    void check(Log log) {
+        if (writesVersion2()) {
+            version1Index = log.commitIndex() >= version1Index ? -1 : Math.min(version1Index, log.lastIndex());
+        }
         if (!mayHoldLots || offering || closed) {
             return;
         }
@@ -91,7 +99,9 @@ final class Rescue {
                 (_, failure) -> {
                     if (failure == null) {
                         offering = false;
-                        tell();
+                        timeoutMs = FIRST_TIMEOUT_MS;
+                        report.text().ifPresent(text -> services.mends().add(shard, KIND, text));
+                        report = new RescueReport();
                         return;
                     }
                     if (!(Refusal.unwrap(failure) instanceof Refusal)) {
@@ -99,6 +109,9 @@ final class Rescue {
                                 "{} cannot store again what it has rescued: {}",
                                 shard,
                                 Refusal.unwrap(failure).toString());
+                    }
+                    if (Refusal.of(failure).code() == Refusal.Code.UNKNOWN) {
+                        timeoutMs = Math.min(2 * timeoutMs, LONGEST_TIMEOUT_MS);
                     }
                     mayHoldLots = true;
                     services.loop().schedule(PAUSE_MS, () -> offering = false);
@@ -111,14 +124,19 @@ final class Rescue {
         return lastTurn;
     }
 
-    private boolean write(Salvage.@Nullable State own, List<LogPayload> entries, Salvage.@Nullable State next)
+    private boolean write(
+            Salvage.@Nullable State own, List<LogPayload> entries, Salvage.@Nullable State next, boolean missesAreNoted)
             throws IOException {
         List<String> names = names();
         long first = names.isEmpty() ? 0 : Long.parseLong(names.getLast()) + 1;
         long[] number = {first};
         Iterator<byte[]> loaded = entries.stream().map(Rescue::load).iterator();
         factory.get().salvage().find(own, loaded, next, lot -> {
-            Kept kept = new Kept(Wire.encode(lot.request()), lot.notBeforeMs(), lot.committed());
+            // Format version 1 keeps no trace of a retraction that missed a void, so this one may have been undone.
+            Request<?> request = lot.request() instanceof RescuedVerdicts some && !some.committed() && !missesAreNoted
+                    ? some.only(row -> !row.isVoid())
+                    : lot.request();
+            Kept kept = new Kept(Wire.encode(request), lot.notBeforeMs(), lot.committed());
             try {
                 SmallFile.write(disk, String.format(Locale.ROOT, "%s/%010d", folder, number[0]++), FORMAT, kept);
             } catch (IOException e) {
@@ -146,7 +164,7 @@ final class Rescue {
     private CompletableFuture<?> offer(String name) {
         String path = folder + "/" + name;
         return inTurn(() -> SmallFile.readUnlessDamaged(disk, path, FORMAT, Kept.class))
-                .thenCompose(kept -> kept.isPresent() ? store(kept.get()) : Steps.done())
+                .thenCompose(kept -> kept.isPresent() ? store(kept.get()).thenApply(_ -> Done.DONE) : Steps.done())
                 .thenCompose(_ -> inTurn(() -> {
                     disk.delete(path);
                     if (names().isEmpty()) {
@@ -156,53 +174,33 @@ final class Rescue {
                 }));
     }
 
-    private CompletableFuture<Done> store(Kept kept) {
+    private CompletableFuture<?> store(Kept kept) {
         Request<?> request = Wire.decode(kept.request(), Request.class);
-        return ask(new ReadClickStatus())
-                .thenCompose(status -> {
-                    if (status.stampMs() < kept.notBeforeMs()) {
-                        throw new Refusal(Refusal.Code.UNAVAILABLE, "the shard's time has yet to reach these clicks");
-                    }
-                    return ask(request);
-                })
-                .thenApply(answer -> {
-                    if (kept.committed()) {
-                        count(request, (Stored) answer);
-                    }
-                    return Done.DONE;
-                });
+        return switch (request) {
+            case RescuedAttempts lot ->
+                ask(shard, new ReadClickStatus())
+                        .thenCompose(status -> {
+                            if (status.stampMs() < kept.notBeforeMs()) {
+                                throw new Refusal(
+                                        Refusal.Code.UNAVAILABLE, "the shard's time has yet to reach these clicks");
+                            }
+                            return ask(shard, writesVersion2() ? lot : lot.asNew());
+                        })
+                        .thenAccept(stored -> report.add(lot, stored, kept.committed()));
+            case RescuedVerdicts lot ->
+                (writesVersion2() ? RuleRescue.store(lot, shard, this::ask) : ask(shard, lot.asNew()))
+                        .thenAccept(stored -> report.add(lot, stored, kept.committed()));
+            // Format version 1 has no request for what another kind of shard rescues.
+            default -> writesVersion2() ? ask(shard, request) : Steps.done();
+        };
     }
 
-    private void count(Request<?> request, Stored stored) {
-        int rows = stored.statuses().length;
-        if (request instanceof StoreAttempts) {
-            long old = IntStream.range(0, rows)
-                    .filter(row -> stored.status(row) == ItemStatus.TOO_OLD)
-                    .count();
-            tooOld += old;
-            clicks += rows - old;
-        } else {
-            verdicts += rows;
-        }
+    private boolean writesVersion2() {
+        return services.peers().directory().formatVersion() >= 2;
     }
 
-    private void tell() {
-        if (clicks + tooOld + verdicts > 0) {
-            services.mends()
-                    .add(
-                            shard,
-                            KIND,
-                            "the shard had gone on without writes that it had confirmed. This node has stored "
-                                    + clicks + " attempts and " + verdicts + " verdicts again; " + tooOld
-                                    + " more attempts were over 24 h old, and are archived but not billed");
-        }
-        clicks = 0;
-        tooOld = 0;
-        verdicts = 0;
-    }
-
-    private <R> CompletableFuture<R> ask(Request<R> request) {
-        return services.loop().adopt(services.shards().callLeader(shard, request, TIMEOUT_MS));
+    private <R> CompletableFuture<R> ask(ShardId to, Request<R> request) {
+        return services.loop().adopt(services.shards().callLeader(to, request, timeoutMs));
     }
 
     private <T> CompletableFuture<T> inTurn(Callable<T> work) {

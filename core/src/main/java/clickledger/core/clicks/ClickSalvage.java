@@ -14,6 +14,7 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Salvage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,8 @@ final class ClickSalvage {
     private final ArchiveState nextArchive;
     private final Consumer<Salvage.Lot> keep;
     private final List<Attempt> attempts = new ArrayList<>();
-    private final List<Verdict> verdicts = new ArrayList<>();
+    private final long[] attemptStampsMs = new long[LOT_ROWS];
+    private final List<RescuedVerdicts.Row> verdicts = new ArrayList<>();
 
     /** The next archive's segments that this replica's lacks, by first position. */
     private final TreeMap<Long, ArchivedSegment> nextSegments = new TreeMap<>();
@@ -106,26 +108,27 @@ final class ClickSalvage {
         long stampMs = Math.max(writes.stampMs(), writes.findings().stampMs());
         for (AttemptRows row = entry.attempts(); row.next(); position++) {
             if (isValid(row, stampMs)) {
-                add(position, row.toAttempt());
+                add(position, stampMs, row.toAttempt());
             }
         }
         for (Writes.VerdictGroup group : writes.verdicts()) {
             if (!group.isStale(stampMs)) {
                 for (Verdict verdict : group.verdicts()) {
-                    add(position++, verdict);
+                    add(position++, stampMs, verdict);
                 }
             }
         }
     }
 
-    private void add(long position, Object row) {
+    private void add(long position, long stampMs, Object row) {
         if (isInNextArchive(position, row)) {
             return;
         }
         if (row instanceof Attempt attempt) {
+            attemptStampsMs[attempts.size()] = stampMs;
             attempts.add(attempt);
         } else {
-            verdicts.add((Verdict) row);
+            verdicts.add(new RescuedVerdicts.Row((Verdict) row, stampMs));
             verdictBytes += Wire.pack(row).length;
         }
         if (attempts.size() + verdicts.size() == LOT_ROWS || verdictBytes >= LOT_VERDICT_BYTES) {
@@ -140,11 +143,12 @@ final class ClickSalvage {
                 .orElse(0);
         boolean isSure = committed && !metDamage;
         if (!attempts.isEmpty()) {
+            long[] stampsMs = Arrays.copyOf(attemptStampsMs, attempts.size());
             keep.accept(new Salvage.Lot(
-                    new StoreAttempts(AttemptRows.pack(attempts), attempts.size()), notBeforeMs, isSure));
+                    new RescuedAttempts(AttemptRows.pack(attempts), stampsMs, committed), notBeforeMs, isSure));
         }
         if (!verdicts.isEmpty()) {
-            keep.accept(new Salvage.Lot(new StoreVerdicts(List.copyOf(verdicts)), 0, isSure));
+            keep.accept(new Salvage.Lot(new RescuedVerdicts(List.copyOf(verdicts), committed), 0, isSure));
         }
         attempts.clear();
         verdicts.clear();
@@ -162,7 +166,7 @@ final class ClickSalvage {
             scan(
                     Objects.requireNonNull(next),
                     holder.getValue(),
-                    (at, other) -> hashes[(int) (at - hashesFrom)] = hash(other));
+                    (at, _, other) -> hashes[(int) (at - hashesFrom)] = hash(other));
         }
         return hashes[(int) (position - hashesFrom)] == hash(row);
     }
@@ -173,7 +177,7 @@ final class ClickSalvage {
     }
 
     private interface Rows {
-        void accept(long position, Object attemptOrVerdict);
+        void accept(long position, long stampMs, Object attemptOrVerdict);
     }
 
     private void scan(Salvage.State state, ArchivedSegment segment, Rows rows) {
@@ -182,13 +186,13 @@ final class ClickSalvage {
                 @Override
                 public void attempt(long position, long stampMs, AttemptRows row) {
                     if (isValid(row, stampMs)) {
-                        rows.accept(position, row.toAttempt());
+                        rows.accept(position, stampMs, row.toAttempt());
                     }
                 }
 
                 @Override
                 public void verdict(long position, long stampMs, Verdict verdict) {
-                    rows.accept(position, verdict);
+                    rows.accept(position, stampMs, verdict);
                 }
             });
         } catch (DamagedFileException e) {

@@ -99,6 +99,7 @@ public final class ClickShard implements Replica {
     private final ClickState state;
     private final Leader leader;
     private final EarlyWrites writes;
+    private final RescuedWrites rescued;
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
@@ -114,6 +115,7 @@ public final class ClickShard implements Replica {
         leader = new Leader(
                 context, state.machine, state.planner, state.ids, state.outbox, state.archive, parts.maxOutboxBytes());
         writes = new EarlyWrites(context, state.machine, leader);
+        rescued = new RescuedWrites(context, state.machine, state.ids, writes);
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);
         explainer = new Explainer(context, state.machine, state.ids, stories);
@@ -147,6 +149,8 @@ public final class ClickShard implements Replica {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
             case StoreVerdicts store -> writes.store(store);
+            case RescuedAttempts store -> rescued.store(store);
+            case RescuedVerdicts store -> rescued.store(store);
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case ReadStory read -> stories.read(read);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 @Format("rules.rule")
 public record Rule(
         long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome) {
+    private static final String AUTHOR_PREFIX = "rule:";
+
     /** The first three follow each other. Any but the last two can turn into {@link #RETRACTING}. */
     public enum State {
         /** It is voiding the clicks that were stored before it. */
@@ -43,7 +45,12 @@ public record Rule(
 
     /** What its verdicts give as their author. No token's name has a colon. */
     public String author() {
-        return "rule:" + id;
+        return AUTHOR_PREFIX + id;
+    }
+
+    /** Of the rule that is this author, if one is. */
+    static @Nullable Long idOf(String author) {
+        return author.startsWith(AUTHOR_PREFIX) ? Long.valueOf(author.substring(AUTHOR_PREFIX.length())) : null;
     }
 
     boolean isVoiding() {

@@ -23,6 +23,10 @@ public final class RuleRequests {
     @Format("rules.retract")
     public record Retract(long id, String by) implements Request<Rule> {}
 
+    /** Says that voids of the rule were stored without its knowledge. If it is retracted, now or later, it withdraws them too. */
+    @Format(value = "rules.adopt-voids", since = 2)
+    public record AdoptVoids(long id) implements Request<Rule> {}
+
     @Format("rules.get-rule")
     public record GetRule(long id) implements Request<Rule> {}
 

@@ -17,6 +17,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,10 @@ public final class RuleTable implements Concern {
     /** Has the rules that may match a click of the period reviewed. */
     @Format("rules.log.mended")
     record Mended(int period) implements Entry {}
+
+    /** The rule may have voids anywhere in the click shards' logs. */
+    @Format(value = "rules.log.adopted", since = 2)
+    record Adopted(long id) implements Entry {}
 
     record Stored(
             String key, Rule rule, Work work, @Since(1) Review.@Nullable Asked review) {
@@ -111,6 +116,7 @@ public final class RuleTable implements Concern {
                 case Created created -> create(created);
                 case Retracted retracted -> retract(retracted);
                 case Mended mended -> askForReviews(mended.period());
+                case Adopted adopted -> adopt(stored(adopted.id()));
                 case Stepped stepped -> step(stepped);
             };
         } catch (Refusal refusal) {
@@ -133,6 +139,7 @@ public final class RuleTable implements Concern {
                 });
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
+            case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
             case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
@@ -237,6 +244,19 @@ public final class RuleTable implements Concern {
         return replace(
                 new Rule(rule.id(), rule.terms(), rule.created(), entry.act(), retracting),
                 stored.work().next());
+    }
+
+    private Rule adopt(Stored stored) {
+        Rule rule = stored.rule();
+        // It may be withdrawing voids, and must start that again.
+        RuleRunner runner = runners.remove(rule.id());
+        if (runner != null) {
+            runner.stop();
+        }
+        List<Long> starts = Collections.nCopies(control.replica().spec().clickShards(), 0L);
+        return replace(
+                rule.retracted() == null ? rule : rule.with(rule.outcome().in(State.RETRACTING, null)),
+                stored.work().next().withVoidsFrom(starts));
     }
 
     private Rule step(Stepped entry) {

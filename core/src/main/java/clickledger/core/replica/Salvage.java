@@ -2,6 +2,7 @@ package clickledger.core.replica;
 
 import clickledger.core.io.FileStore;
 import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public interface Salvage {
      * @param committed whether they are known to have been committed. If not, they may have been
      */
     record Lot(Request<?> request, long notBeforeMs, boolean committed) {}
+
+    /** How a lot reaches the leaders of shards. */
+    interface Leaders {
+        <R> CompletableFuture<R> ask(ShardId shard, Request<R> request);
+    }
 
     /**
      * Gives them to {@code keep}, in their order.

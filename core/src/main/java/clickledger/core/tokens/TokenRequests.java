@@ -1,6 +1,7 @@
 package clickledger.core.tokens;
 
 import clickledger.core.io.Format;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,16 @@ public final class TokenRequests {
      */
     @Format("tokens.revoke")
     public record Revoke(String name, String by, String adminSha256) implements Request<Token> {}
+
+    /**
+     * Repeats a revocation that a replica had to drop. It does nothing to a token that was created after it, or to the last
+     * operator's.
+     *
+     * @param adminSha256 given exactly if the name is the admin token's
+     */
+    @Format(value = "tokens.revoke-again", since = 2)
+    public record RevokeAgain(
+            String name, Token.Act act, @Nullable String adminSha256) implements Request<Done> {}
 
     /** The tokens whose names follow {@code afterName}, in order of name. */
     @Format("tokens.list-tokens")

@@ -7,6 +7,7 @@ import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.TokenRequests.Changes;
@@ -14,12 +15,14 @@ import clickledger.core.tokens.TokenRequests.Create;
 import clickledger.core.tokens.TokenRequests.ListTokens;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
+import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.core.tokens.TokenRequests.Tokens;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +93,25 @@ public final class TokenTable implements Concern {
         return Stream.concat(filed, state.changes().stream());
     }
 
+    /** What makes the revocations of a saved state again, in order. */
+    public static List<RevokeAgain> revocationsIn(byte[] saved, FileStore files) {
+        return changesIn(saved, _ -> files)
+                .flatMap(token ->
+                        Stream.ofNullable(token.revoked()).map(act -> again(token.name(), act, token.sha256())))
+                .toList();
+    }
+
+    /** The same for an entry of any concern. */
+    public static Optional<RevokeAgain> revocationIn(Object entry) {
+        return entry instanceof Revoked revoked
+                ? Optional.of(again(revoked.name(), revoked.act(), revoked.adminSha256()))
+                : Optional.empty();
+    }
+
+    private static RevokeAgain again(String name, Token.Act act, @Nullable String sha256) {
+        return new RevokeAgain(name, act, name.equals(Token.ADMIN) ? sha256 : null);
+    }
+
     @Override
     public Object apply(Object entry) {
         return switch ((Entry) entry) {
@@ -140,6 +162,11 @@ public final class TokenTable implements Concern {
         return switch (request) {
             case Create create -> log(create.by(), act -> creation(create, act));
             case Revoke revoke -> log(revoke.by(), act -> revocation(revoke, act));
+            case RevokeAgain again ->
+                control.read(() -> entryFor(again))
+                        .thenCompose(entry -> entry.isPresent()
+                                ? control.propose(entry.get()).thenApply(_ -> Done.DONE)
+                                : CompletableFuture.completedFuture(Done.DONE));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
                 read.linearizable()
@@ -185,6 +212,21 @@ public final class TokenTable implements Concern {
             throw lastOperator(request.name());
         }
         return new Revoked(request.name(), act, request.adminSha256());
+    }
+
+    private Optional<Entry> entryFor(RevokeAgain again) {
+        Token known = byName.get(again.name());
+        // The table has the admin token only once that is revoked.
+        Token admin = byName.get(Token.ADMIN);
+        String adminSha256 = Objects.requireNonNullElse(again.adminSha256(), admin == null ? "" : admin.sha256());
+        boolean stands = again.adminSha256() != null
+                ? admin == null
+                        || admin.revoked() == null
+                        || admin.revoked().atMs() < again.act().atMs()
+                : known != null
+                        && known.revoked() == null
+                        && known.created().atMs() <= again.act().atMs();
+        return stands ? Optional.of(new Revoked(again.name(), again.act(), adminSha256)) : Optional.empty();
     }
 
     private boolean isLastOperator(String name, String adminSha256) {

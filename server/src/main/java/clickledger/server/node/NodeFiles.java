@@ -25,8 +25,14 @@ public final class NodeFiles {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
     private static final String OWNER_FILE = "owner";
     private static final int FORMAT = 1;
-    private static final List<String> OF_ANY_NODE =
-            List.of("clock", "first.disks", "progress.marks", "progress.marks.0.2.0", "peers.marks", "seen-operators", "seen-cut-off");
+    private static final List<String> OF_ANY_NODE = List.of(
+            "clock",
+            "first.disks",
+            "progress.marks",
+            "progress.marks.0.2.0",
+            "peers.marks",
+            "seen-operators",
+            "seen-cut-off");
 
     /** The folder of a node that joins later comes with its own. */
     private static final List<String> OF_A_FOUNDER = List.of("roster", "seen-tokens");

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
@@ -13,6 +14,7 @@ import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -49,7 +51,11 @@ final class Observer implements Replica {
 
             @Override
             public Salvage salvage() {
-                return group.shard().kind() == ShardId.Kind.CLICK ? real.salvage() : Salvage.NONE;
+                return switch (group.shard().kind()) {
+                    case CLICK -> real.salvage();
+                    case LEDGER -> Salvage.NONE;
+                    case CONTROL -> ControlReplica.factory(Map.of()).salvage();
+                };
             }
 
             @Override

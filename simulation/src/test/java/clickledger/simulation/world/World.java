@@ -74,6 +74,19 @@ public final class World {
     }
 
     /** Before anything has run. */
+    public void beginWithFormat(int version) {
+        definition = new ClusterDefinition(
+                spec(),
+                definition.replicas(),
+                definition.founders(),
+                definition.adminTokenSha256(),
+                definition.local(),
+                definition.settings(),
+                definition.origin(),
+                version);
+    }
+
+    /** Before anything has run. */
     public void onStart(NodePart part) {
         parts.add(part);
     }

@@ -3,6 +3,7 @@ package clickledger.storage.clicks;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.io.Wire;
@@ -10,7 +11,6 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Salvage;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,19 +28,18 @@ class RescuedLotsTest {
         }
         shard.store(new Attempt("last", 1, 1, START_MS, 5, null));
 
-        List<StoreVerdicts> lots = shard.salvaged().stream()
+        List<RescuedVerdicts> lots = shard.salvaged().stream()
                 .map(Salvage.Lot::request)
-                .filter(StoreVerdicts.class::isInstance)
-                .map(StoreVerdicts.class::cast)
+                .filter(RescuedVerdicts.class::isInstance)
+                .map(RescuedVerdicts.class::cast)
                 .toList();
 
-        assertThat(lots.stream().mapToInt(lot -> lot.verdicts().size()).sum()).isEqualTo(4000);
+        assertThat(lots.stream().mapToInt(lot -> lot.rows().size()).sum()).isEqualTo(4000);
         assertThat(lots.stream().map(lot -> Wire.encode(lot).length))
                 .allMatch(bytes -> bytes < StoreAttempts.MAX_BYTES);
     }
 
     @Test
-    @KnownIssue(failsWith = "after the undo")
     void aVoidThatWasNeverCommittedDoesNotOutliveItsUndo() {
         Attempt click = new Attempt("c", 1, 1, START_MS, 5, null);
         shard.store(click);

@@ -87,9 +87,13 @@ public final class Verdicts {
 
         /** Whether a retraction that was to be stored only with its void has come before, and was not stored. */
         public boolean hasMissed(Verdict retraction) {
-            String name = missName(retraction);
-            return misses.contains(name)
-                    || load(name, stampMs).keys.values().stream().anyMatch(key -> key.holdsRetractionAt(stampMs));
+            return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE);
+        }
+
+        /** Whether such a miss with the verdict's key was noted with a later stamp. */
+        public boolean hasMissedAfter(Verdict verdict, long afterMs) {
+            return load(missName(verdict), stampMs).keys.values().stream()
+                    .anyMatch(key -> key.holdsRetractionAt(stampMs) && key.lastRetractionMs > afterMs);
         }
 
         /** From now on the answers are as if this miss were noted. */

@@ -15,7 +15,6 @@ import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.core.tokens.TokenRequests.Changes;
-import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.admin.auth.SeenTokens.Admin;
 import clickledger.server.http.Authenticator;
 import clickledger.server.http.Caller;
@@ -25,13 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -281,8 +276,8 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                 .thenApplyAsync(
                         changes -> {
                             if (asker == copy) {
- apply(asker, asked, changes, false);
-}
+                                apply(asker, asked, changes, false);
+                            }
                             return Done.DONE;
                         },
                         worker);

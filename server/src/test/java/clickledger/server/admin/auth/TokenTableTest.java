@@ -8,6 +8,7 @@ import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.Salvage;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests.Changes;
@@ -15,8 +16,11 @@ import clickledger.core.tokens.TokenRequests.Create;
 import clickledger.core.tokens.TokenRequests.ListTokens;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
+import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.server.http.FakeCluster;
 import clickledger.testkit.LoneControl;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +89,44 @@ class TokenTableTest {
         assertThatThrownBy(() -> control.ask(new Revoke("edge", "ops", ADMIN_SHA_256)))
                 .hasMessage("the token ops has been revoked");
         assertThat(control.ask(new Revoke("ops", "ops", ADMIN_SHA_256))).isEqualTo(revoked);
+    }
+
+    @Test
+    void theRevocationsOfADroppedCheckpointAreMadeAgainButForTheLastOperators() {
+        LoneControl loser = new LoneControl(FakeCluster.SPEC);
+        for (LoneControl history : List.of(control, loser)) {
+            history.ask(OPS);
+            history.ask(new Create("old", Role.INGEST, null, "old's", "ops"));
+            history.ask(new Create("edge", Role.INGEST, null, "edge's", "ops"));
+            history.ask(new Revoke("old", "ops", ADMIN_SHA_256));
+        }
+        loser.ask(new Create("heir", Role.OPERATOR, null, "heir's", "ops"));
+        List.of("edge", "admin", "ops").forEach(name -> loser.ask(new Revoke(name, "heir", ADMIN_SHA_256)));
+        List<Salvage.Lot> lots = new ArrayList<>();
+
+        ControlReplica.factory(Map.of())
+                .salvage()
+                .find(
+                        new Salvage.State(loser.checkpoint(), loser.files()),
+                        Collections.emptyIterator(),
+                        new Salvage.State(control.checkpoint(), control.files()),
+                        lots::add);
+        lots.forEach(lot -> control.ask(lot.request()));
+
+        assertThat(lots).hasSize(3);
+        assertThat(control.ask(new ReadChanges(0, true)).tokens())
+                .filteredOn(token -> token.revoked() != null)
+                .extracting(Token::name)
+                .containsExactly("old", "edge", "admin");
+    }
+
+    @Test
+    void aRevocationThatIsMadeAgainSparesALaterTokenOfThatName() {
+        Token token = control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin"));
+
+        control.ask(new RevokeAgain("edge", new Token.Act(token.created().atMs() - 1, "admin"), null));
+
+        assertThat(control.ask(new ReadChanges(0, true)).tokens()).containsExactly(token);
     }
 
     @Test

@@ -1,0 +1,31 @@
+package clickledger.core.clicks;
+
+import clickledger.core.io.Format;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Request;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Stores verdicts that a replica had to drop, in order. One that is left out is answered as a duplicate.
+ *
+ * @param committed whether they are known to have been committed. If not, they may have been
+ */
+@Format(value = "click.rescued-verdicts", since = 2)
+public record RescuedVerdicts(List<Row> rows, boolean committed) implements Request<Stored> {
+    /** A verdict, and the stamp that it had. */
+    public record Row(Verdict verdict, long stampMs) {
+        public boolean isVoid() {
+            return verdict.action() == Verdict.Action.VOID;
+        }
+    }
+
+    public RescuedVerdicts only(Predicate<Row> wanted) {
+        return new RescuedVerdicts(rows.stream().filter(wanted).toList(), committed);
+    }
+
+    /** For a cluster that writes format version 1. */
+    public StoreVerdicts asNew() {
+        return new StoreVerdicts(rows.stream().map(Row::verdict).toList(), List.of(), !committed);
+    }
+}

@@ -1,0 +1,213 @@
+package clickledger.core.clicks;
+
+import static clickledger.core.model.ClickRules.HORIZON_MS;
+
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores rescued rows on the leader, so that their new stamps don't make them do what they would not have done at their first. */
+final class RescuedWrites {
+    /** The time from a search of the history to the entry that follows it is less than this. */
+    private static final long MARGIN_MS = 600_000;
+
+    /** Seeks an id's last valid attempt that is stamped up to {@code atMs}, or else its first after that. */
+    private static final class Nearest implements IdHistory.Seeker {
+        private final String clickId;
+        private final long atMs;
+        private final long toMs;
+        private @Nullable StoredAttempt found;
+
+        Nearest(String clickId, long atMs, long toMs) {
+            this.clickId = clickId;
+            this.atMs = atMs;
+            this.toMs = toMs;
+        }
+
+        @Override
+        public String clickId() {
+            return clickId;
+        }
+
+        @Override
+        public long fromMs() {
+            return atMs - HORIZON_MS;
+        }
+
+        @Override
+        public long toMs() {
+            return toMs;
+        }
+
+        @Override
+        public void take(StoredAttempt attempt) {
+            if (attempt.decision() != Decision.INVALID && (found == null || attempt.stampMs() <= atMs)) {
+                found = attempt;
+            }
+        }
+
+        @Override
+        public boolean isDone() {
+            return found != null && found.stampMs() > atMs;
+        }
+    }
+
+    private final ReplicaContext context;
+    private final ClickMachine machine;
+    private final IdIndex ids;
+    private final EarlyWrites writes;
+    private final HistorySearches searches;
+
+    RescuedWrites(ReplicaContext context, ClickMachine machine, IdIndex ids, EarlyWrites writes) {
+        this.context = context;
+        this.machine = machine;
+        this.ids = ids;
+        this.writes = writes;
+        searches = new HistorySearches(context.loop());
+    }
+
+    /**
+     * Leaves out a duplicate that would now be a click. A late one that may never have been committed is left out anyway,
+     * since it would move the end of its id's horizon. So is one that is too old now, which must not seem to be unbilled.
+     */
+    CompletableFuture<Stored> store(RescuedAttempts request) {
+        List<Attempt> attempts = new ArrayList<>();
+        for (AttemptRows row = new AttemptRows(request.rows()); row.next(); ) {
+            attempts.add(row.toAttempt());
+        }
+        return search(request.rows().length, nowMs -> {
+                    Map<Integer, Nearest> seekers = new HashMap<>();
+                    for (int place = 0; place < attempts.size(); place++) {
+                        long stampMs = request.stampsMs()[place];
+                        Attempt attempt = attempts.get(place);
+                        boolean onlyIfUnknown = (!request.committed() && nowMs - stampMs > MARGIN_MS)
+                                || ClickRules.validity(attempt.eventTimeMs(), nowMs) == ItemStatus.TOO_OLD;
+                        long toMs = Math.min(stampMs + HORIZON_MS, onlyIfUnknown ? nowMs : leavingMs(nowMs));
+                        seekers.put(place, new Nearest(attempt.clickId(), stampMs, toMs));
+                    }
+                    return seekers;
+                })
+                .thenCompose(found -> {
+                    List<Integer> kept = places(attempts.size(), place -> !found.containsKey(place));
+                    byte[] rows =
+                            AttemptRows.pack(kept.stream().map(attempts::get).toList());
+                    return answer(
+                            attempts.size(),
+                            kept,
+                            kept.isEmpty() ? nothing() : writes.store(new StoreAttempts(rows, kept.size())));
+                });
+    }
+
+    /**
+     * Leaves out a void that has been undone by a retraction which could not find it. A void with no time gets that of its
+     * click, if it would not find it without.
+     */
+    CompletableFuture<Stored> store(RescuedVerdicts request) {
+        List<RescuedVerdicts.Row> rows = request.rows();
+        return search(rows.size(), nowMs -> {
+                    Map<Integer, Nearest> seekers = new HashMap<>();
+                    for (int place = 0; place < rows.size(); place++) {
+                        RescuedVerdicts.Row row = rows.get(place);
+                        if (row.isVoid() && row.verdict().eventTimeMs() == null) {
+                            long toMs = Math.min(row.stampMs() + ClickRules.VOID_WAIT_MS, leavingMs(nowMs));
+                            seekers.put(place, new Nearest(row.verdict().clickId(), row.stampMs(), toMs));
+                        }
+                    }
+                    return seekers;
+                })
+                .thenCompose(found -> {
+                    Verdicts.Outlook stored = machine.verdictOutlook();
+                    List<Integer> kept =
+                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
+                    List<Verdict> verdicts = kept.stream()
+                            .map(place ->
+                                    withTimeOf(found.get(place), rows.get(place).verdict()))
+                            .toList();
+                    return answer(
+                            rows.size(),
+                            kept,
+                            kept.isEmpty()
+                                    ? nothing()
+                                    : writes.store(new StoreVerdicts(verdicts, List.of(), !request.committed())));
+                });
+    }
+
+    /** What is stamped up to this time may be beyond the horizon when the rows are stored. */
+    private static long leavingMs(long nowMs) {
+        return nowMs + MARGIN_MS - HORIZON_MS;
+    }
+
+    /** A miss has the stamp of the entry before it. So it may seem the earlier, but then the void was never committed. */
+    private static boolean isUndone(RescuedVerdicts.Row row, boolean committed, Verdicts.Outlook stored) {
+        return row.isVoid()
+                && stored.of(row.verdict().clickId())
+                        .hasMissedAfter(row.verdict(), committed ? row.stampMs() : Long.MIN_VALUE);
+    }
+
+    private static Verdict withTimeOf(@Nullable StoredAttempt attempt, Verdict verdict) {
+        return attempt == null
+                ? verdict
+                : new Verdict(
+                        verdict.verdictId(),
+                        verdict.clickId(),
+                        verdict.action(),
+                        verdict.reason(),
+                        attempt.attempt().eventTimeMs(),
+                        verdict.author(),
+                        verdict.advertiserId(),
+                        verdict.publicReason(),
+                        ClickRules.VERSION);
+    }
+
+    /** Gives what the seekers found, by their rows' places. A deposed leader must not say that the shard has a row. */
+    private CompletableFuture<Map<Integer, StoredAttempt>> search(
+            int bytes, LongFunction<Map<Integer, Nearest>> seekersAt) {
+        return context.readBarrier().thenCompose(_ -> {
+            Map<Integer, Nearest> seekers = seekersAt.apply(machine.stampMs());
+            IdHistory history = ids.history();
+            return searches.run(seekers.size(), bytes, () -> {
+                history.sweep(List.copyOf(seekers.values()), false);
+                Map<Integer, StoredAttempt> found = new HashMap<>();
+                seekers.forEach((place, seeker) -> found.compute(place, (_, _) -> seeker.found));
+                return found;
+            });
+        });
+    }
+
+    private static List<Integer> places(int rows, IntPredicate wanted) {
+        return IntStream.range(0, rows).filter(wanted).boxed().toList();
+    }
+
+    private CompletableFuture<Stored> nothing() {
+        return CompletableFuture.completedFuture(new Stored(machine.stampMs(), new byte[0]));
+    }
+
+    private static CompletableFuture<Stored> answer(int rows, List<Integer> kept, CompletableFuture<Stored> ofKept) {
+        return ofKept.thenApply(stored -> {
+            byte[] statuses = new byte[rows];
+            Arrays.fill(statuses, ItemStatus.DUPLICATE.code());
+            for (int i = 0; i < kept.size(); i++) {
+                statuses[kept.get(i)] = stored.statuses()[i];
+            }
+            return new Stored(stored.stampMs(), statuses);
+        });
+    }
+}

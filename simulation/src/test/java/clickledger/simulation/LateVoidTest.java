@@ -1,0 +1,67 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A leader crashes with a void that only it has, and returns later. */
+class LateVoidTest {
+    private static final ShardId SHARD = ShardId.click(0);
+
+    @ParameterizedTest
+    @CsvSource({"2, false, 1", "2, true, 0", "1, true, 0"})
+    void itIsStoredUnlessItWasUndone(int formatVersion, boolean undone, long voided) {
+        Scheduler scheduler = new Scheduler(1);
+        ClusterSpec spec = Setup.oneShardOfEachKind();
+        World world = new World(scheduler, spec, 3, Product.compared(Product.replicas()));
+        world.beginWithFormat(formatVersion);
+        Inspector inspector = new Inspector(world);
+        Attempt click = new Attempt("c", 1, 1, spec.createdAtMs(), 5, null);
+        inspector.ask(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
+        inspector.ask(SHARD, new StoreVerdicts(List.of(verdict("other", Verdict.Action.RETRACT))));
+        scheduler.runFor(10_000);
+        Node leader = world.group(SHARD).leaders().getFirst().node();
+        scheduler.runFor(100);
+        world.nodes().stream()
+                .filter(node -> node != leader)
+                .forEach(node -> world.network().cut(leader.id(), node.id()));
+        CompletableFuture<?> answer = world.outside()
+                .callReplica(leader.id(), SHARD, new StoreVerdicts(List.of(verdict("v", Verdict.Action.VOID))), 5000);
+        scheduler.runFor(300);
+        leader.crash();
+        scheduler.runFor(10_000);
+        assertThat(answer).isCompletedExceptionally();
+        if (undone) {
+            StoreVerdicts undo = new StoreVerdicts(List.of(verdict("v", Verdict.Action.RETRACT)), List.of(0));
+            assertThat(inspector.ask(SHARD, undo).status(0)).isEqualTo(ItemStatus.NO_VOID);
+        }
+
+        world.network().heal();
+        leader.start();
+        scheduler.runFor(30_000);
+
+        assertThat(leader.ready()).isTrue();
+        assertThat(leader.dataDisk().paths(".*/rescued/\\d+")).isEmpty();
+        assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
+                .isEqualTo(voided);
+    }
+
+    private static Verdict verdict(String id, Verdict.Action action) {
+        return new Verdict(id, "c", action, null, null, "ann");
+    }
+}
