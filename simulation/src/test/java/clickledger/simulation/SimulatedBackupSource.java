@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.sealing.ListPeriods;
+import clickledger.core.sealing.Seal;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.clicks.outbox.HoldBatches;
@@ -42,6 +45,16 @@ final class SimulatedBackupSource implements BackupSource {
     @Override
     public ClusterSpec spec() {
         return schedule.world().spec();
+    }
+
+    @Override
+    public Optional<String> sealHash(int period) {
+        return repeated(() -> shards.callLeader(ShardId.CONTROL, new ListPeriods(period, 1), TIMEOUT_MS))
+                .periods()
+                .stream()
+                .findFirst()
+                .map(PeriodStatus::seal)
+                .map(Seal::hash);
     }
 
     @Override

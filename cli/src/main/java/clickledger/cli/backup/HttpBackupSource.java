@@ -1,5 +1,6 @@
 package clickledger.cli.backup;
 
+import clickledger.core.model.BillingCalendar;
 import clickledger.cli.local.Polling;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
@@ -34,6 +35,16 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
             throw ApiException.of(answer);
         }
         return Wire.decode(answer.body(), ClusterSpec.class);
+    }
+
+    /** The list, unlike the period's own route, also answers for a day that the cluster has not reached. */
+    @Override
+    public Optional<String> sealHash(int period) {
+        return client.get("/v1/periods?limit=1&from=" + BillingCalendar.name(period))
+                .required("periods")
+                .path(0)
+                .path("seal_hash")
+                .stringValueOpt();
     }
 
     @Override

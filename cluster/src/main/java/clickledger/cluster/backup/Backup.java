@@ -66,8 +66,8 @@ public final class Backup {
     private void prepare(boolean recheck) throws IOException {
         String sound = folder.newestSound().orElse(null);
         Snapshot last = sound == null ? null : folder.read(sound);
-        if (last != null && !last.spec().clusterId().equals(spec.clusterId())) {
-            throw new ConfigException(folder.describe() + " holds the backups of another cluster");
+        if (!folder.snapshots().isEmpty()) {
+            requireToContinue(last == null ? folder.history() : History.of(last));
         }
         for (ShardId shard : spec.allShards()) {
             ShardBackup backup = new ShardBackup(source, folder.files(shard), recheck);
@@ -76,6 +76,17 @@ public final class Backup {
             }
             shards.put(shard, backup);
         }
+    }
+
+    private void requireToContinue(History history) {
+        if (!history.clusterId().equals(spec.clusterId())) {
+            throw new ConfigException(folder.describe() + " holds the backups of another cluster");
+        }
+        history.lackedBy(source, spec.allShards()).ifPresent(lack -> {
+            throw new ConfigException("the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
+                    + lack + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
+                    + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
+        });
     }
 
     private Snapshot fittingSnapshot() throws IOException {

@@ -39,11 +39,13 @@ public record BackupFolder(Disk disk) {
     private static final String SUFFIX = ".snapshot";
     private static final String ASKED_SUFFIX = ".asked";
     private static final String DROPPED_SUFFIX = ".dropped";
+    private static final String HISTORY = "history";
     private static final String LOCK = "lock";
     private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     /** The root of a new disk has {@code lost+found}. */
     private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT = Set.of(
             LOCK,
+            HISTORY,
             BackedUpFiles.CANDIDATES,
             "lost+found",
             "000001.snapshot.draft",
@@ -139,6 +141,13 @@ public record BackupFolder(Disk disk) {
         return Optional.empty();
     }
 
+    /** That of the newest snapshot, for when all of them are damaged. */
+    History history() throws IOException {
+        return SmallFile.readUnlessDamaged(disk, HISTORY, FORMAT, History.class)
+                .orElseThrow(() -> new ConfigException("all snapshots in " + describe()
+                        + " are damaged, and nothing tells whose backups it holds; give a new folder"));
+    }
+
     private Optional<Snapshot> readUnlessDamaged(String name) throws IOException {
         try {
             return Optional.of(read(name));
@@ -179,6 +188,7 @@ public record BackupFolder(Disk disk) {
             SmallFile.write(disk, name + ASKED_SUFFIX, FORMAT, new Asked(snapshot.askedAtMs()));
         }
         SmallFile.write(disk, name + SUFFIX, FORMAT, apart ? snapshot.askedAt(0) : snapshot);
+        SmallFile.write(disk, HISTORY, FORMAT, History.of(snapshot));
         return name;
     }
 

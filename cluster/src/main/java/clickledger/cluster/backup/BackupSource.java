@@ -15,6 +15,9 @@ import java.util.function.Function;
 public interface BackupSource {
     ClusterSpec spec();
 
+    /** Nothing unless the period is sealed. */
+    Optional<String> sealHash(int period);
+
     /** Those that serve the shard now. */
     List<Integer> nodes(ShardId shard);
 

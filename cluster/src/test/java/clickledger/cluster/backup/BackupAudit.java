@@ -20,6 +20,7 @@ public final class BackupAudit {
     public BackupAudit(SimulatedDisk disk) throws IOException {
         this.disk = disk;
         BackupFolder folder = new BackupFolder(disk);
+        needed.add("history");
         for (String name : folder.snapshots()) {
             needed.add(name + ".snapshot");
             Snapshot snapshot = folder.read(name);

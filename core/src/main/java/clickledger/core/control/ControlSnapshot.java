@@ -1,5 +1,7 @@
 package clickledger.core.control;
 
+import clickledger.core.sealing.SavedSeals;
+import clickledger.core.sealing.Seal;
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -22,6 +24,11 @@ public final class ControlSnapshot {
     public static Stream<Token> tokenChanges(Checkpoint checkpoint, Function<FileRef, FileStore> holding) {
         return TokenTable.changesIn(
                 Objects.requireNonNull(ControlReplica.load(checkpoint).get(ControlReplica.TOKENS)), holding);
+    }
+
+    public static Optional<Seal> lastSeal(Checkpoint checkpoint) {
+        return Optional.ofNullable(ControlReplica.load(checkpoint).get(ControlReplica.PERIODS))
+                .flatMap(SavedSeals::last);
     }
 
     /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */

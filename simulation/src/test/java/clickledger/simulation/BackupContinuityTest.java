@@ -1,0 +1,90 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+
+import java.time.Duration;
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Each schedule here is another founding with the same cluster id. */
+class BackupContinuityTest {
+    private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
+    private final BackupFolder folder = new BackupFolder(disk);
+    private final Schedule first = found(1);
+    private final Schedule second = found(2);
+
+    @Test
+    void aClusterThatLacksTheSnapshotsSealIsRefusedBeforeAnythingIsPruned() throws IOException {
+        first.work(20, 1);
+        seal(first);
+        backUp(first, 3);
+        backUp(first, 3);
+
+        assertRefused(second, "lacks the seal");
+        second.work(200, 1);
+        seal(second);
+        assertRefused(second, "lacks the seal");
+
+        backUp(first, 1);
+        assertThat(folder.snapshots()).containsExactly("000003");
+    }
+
+    @Test
+    void soIsOneWhoseLogIsShorter() throws IOException {
+        first.work(200, 0);
+        backUp(first, 1);
+
+        assertRefused(second, "has only reached entry");
+    }
+
+    @Test
+    void aFolderWhoseSnapshotsAreAllDamagedStillKnowsItsCluster() throws IOException {
+        first.work(20, 1);
+        seal(first);
+        backUp(first, 1);
+        disk.flipBit("000001.snapshot");
+
+        assertRefused(second, "lacks the seal");
+
+        backUp(first, 1);
+        assertThat(folder.snapshots()).containsExactly("000002");
+    }
+
+    @Test
+    void oneThatCannotTellIsLeftAlone() throws IOException {
+        backUp(first, 1);
+        disk.flipBit("000001.snapshot");
+        disk.delete("history");
+
+        assertRefused(second, "whose backups");
+    }
+
+    private static Schedule found(long seed) {
+        return new Schedule(seed, Setup.small(1024, false, 100), UnaryOperator.identity());
+    }
+
+    private static void seal(Schedule schedule) {
+        int day = schedule.world().spec().firstPeriod();
+        schedule.sendThenSkip(1, Duration.ofHours(36).toMillis());
+        new Inspector(schedule.world()).await(ShardId.CONTROL, new GetPeriod(day), status -> status.seal() != null);
+    }
+
+    private void backUp(Schedule schedule, int keep) throws IOException {
+        new Backup(new SimulatedBackupSource(schedule, 0), folder, _ -> {}).take(keep, false);
+    }
+
+    private void assertRefused(Schedule schedule, String why) {
+        List<String> before = disk.paths(".*");
+        assertThatException().isThrownBy(() -> backUp(schedule, 1)).withMessageContaining(why);
+        assertThat(disk.paths(".*")).isEqualTo(before);
+    }
+}
