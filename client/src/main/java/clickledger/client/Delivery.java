@@ -13,7 +13,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. */
+/**
+ * Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. If a proxy finds it too large,
+ * it goes in parts, one after another, which keeps its order.
+ */
 final class Delivery extends Retried<BatchResult> {
     /** Nodes answer every write within 5 s of its last byte. */
     private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(7);
@@ -27,6 +30,8 @@ final class Delivery extends Retried<BatchResult> {
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
     private int[] unconfirmed;
+    private int[] sent = new int[0];
+    private int itemsAtOnce = Batch.MAX_ITEMS;
     private Duration answerTimeout = FIRST_ANSWER_TIMEOUT;
     private int requests;
     private long sentNs;
@@ -44,17 +49,17 @@ final class Delivery extends Retried<BatchResult> {
     ApiRequest nextRequest() {
         requests++;
         sentNs = System.nanoTime();
-        return new ApiRequest(
-                "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(unconfirmed), answerTimeout, true);
+        sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : Arrays.copyOf(unconfirmed, itemsAtOnce);
+        return new ApiRequest("POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
     }
 
     @Override
     boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
         if (response != null) {
-            onTry.accept(new Try(response.status(), unconfirmed.length, System.nanoTime() - sentNs));
+            onTry.accept(new Try(response.status(), sent.length, System.nanoTime() - sentNs));
             read(response);
         } else if (failure != null) {
-            setAll(new Outcome(Status.RETRY, "unknown", failure.getMessage()));
+            setAll(sent, new Outcome(Status.RETRY, "unknown", failure.getMessage()));
         }
         if (failure instanceof NoAnswerException) {
             // The link may be too slow for this batch, so it gets all the time that a node would give it.
@@ -76,7 +81,7 @@ final class Delivery extends Retried<BatchResult> {
 
     @Override
     void giveUp(String why) {
-        setAll(new Outcome(Status.RETRY, "unknown", why));
+        setAll(unconfirmed, new Outcome(Status.RETRY, "unknown", why));
         finish();
     }
 
@@ -88,25 +93,28 @@ final class Delivery extends Retried<BatchResult> {
         JsonNode accepted = answer.path("accepted");
         if (results.isArray() && accepted.isInt() && (mayPass || status == 200 || status == 422)) {
             // Results name items by position, which means nothing unless the node saw the items that were sent.
-            if (accepted.intValue() + results.size() != unconfirmed.length) {
-                throw ApiException.notFromANode(response, "results for " + unconfirmed.length + " items");
+            if (accepted.intValue() + results.size() != sent.length) {
+                throw ApiException.notFromANode(response, "results for " + sent.length + " items");
             }
-            setAll(Outcome.ACCEPTED);
+            setAll(sent, Outcome.ACCEPTED);
             for (JsonNode item : results) {
-                outcomes[unconfirmed[item.required("index").asInt()]] = new Outcome(
+                outcomes[sent[item.required("index").asInt()]] = new Outcome(
                         Status.valueOf(item.required("status").asString().toUpperCase(Locale.ROOT)),
                         item.path("code").stringValue(null),
                         item.path("detail").stringValue(null));
             }
         } else if (mayPass) {
-            setAll(new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
+            setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
+        } else if (status == 413 && sent.length > 1) {
+            itemsAtOnce = sent.length / 2;
+            setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
         } else {
             throw status / 100 == 2 ? ApiException.notFromANode(response, "results") : ApiException.of(response);
         }
     }
 
-    private void setAll(Outcome outcome) {
-        for (int position : unconfirmed) {
+    private void setAll(int[] positions, Outcome outcome) {
+        for (int position : positions) {
             outcomes[position] = outcome;
         }
     }

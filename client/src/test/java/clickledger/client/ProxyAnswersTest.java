@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import clickledger.client.Outcome.Status;
 import clickledger.client.StubNode.Answer;
 import java.io.BufferedReader;
@@ -57,6 +58,38 @@ class ProxyAnswersTest {
                 });
                 ClickLedgerClient client = to(proxy)) {
             assertThat(client.download("/v1/ads.csv", "text/csv")).asString().isEqualTo("1\n2\n");
+        }
+    }
+
+    @Test
+    void aBatchThatIsTooLargeForAProxyGoesInPartsAndInOrder() throws IOException {
+        List<String> ids = IntStream.range(0, 7).mapToObj(id -> "c" + id).toList();
+        List<String> passed = new CopyOnWriteArrayList<>();
+        try (StubNode proxy = new StubNode(request -> {
+                    if (request.clickIds().size() > 3) {
+                        return new Answer(413, "<html>Request Entity Too Large");
+                    }
+                    if (requests.getAndIncrement() == 1) {
+                        return new Answer(502, "<html>Bad Gateway");
+                    }
+                    passed.addAll(request.clickIds());
+                    return request.clickIds().getFirst().equals("c3")
+                            ? new Answer(200, "{\"accepted\":2,\"results\":[{\"index\":1,\"status\":\"duplicate\"}]}")
+                            : StubNode.ALL_ACCEPTED;
+                });
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+            for (String id : ids) {
+                byte[] json = ClientJson.encode(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
+                batch.addJson(json, 0, json.length);
+            }
+
+            List<Outcome> outcomes = client.send(batch.build()).join().outcomes();
+
+            assertThat(passed).isEqualTo(ids);
+            for (int i = 0; i < ids.size(); i++) {
+                assertThat(outcomes.get(i).status()).isEqualTo(i == 4 ? Status.DUPLICATE : Status.ACCEPTED);
+            }
         }
     }
 
