@@ -131,6 +131,23 @@ groups:
           summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} is nearly full."
           runbook: docs/runbooks.md#sidediskfull
 
+      - alert: ColdDiskAway
+        expr: clickledger_cold_disk_absent == 1 or clickledger_cold_disk_hangs == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The cold disk of {{ $labels.instance }} is not mounted, or hangs."
+          runbook: docs/runbooks.md#colddiskaway
+
+      # A scrape that checks the certificate fails instead, which fires NodeDown or ClusterDown.
+      - alert: CertificateInvalid
+        expr: clickledger_certificate_invalid == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Clients refuse {{ $labels.instance }}, because its certificate has expired or is not valid yet."
+          runbook: docs/runbooks.md#certificateinvalid
+
       - alert: FileRepaired
         expr: increase(clickledger_repaired_files_total[1h]) > 0
         labels: {severity: ticket}

@@ -30,6 +30,9 @@ tests:
       - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: -3000x30}
       - {series: 'clickledger_halted_replicas', values: 0x27 1x2}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 0x30}
+      - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
+      - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
+      - {series: 'clickledger_certificate_invalid', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
     promql_expr_test:
@@ -65,6 +68,9 @@ tests:
       - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: _x20 1200x9}
       - {series: 'clickledger_halted_replicas', values: 1x30}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
+      - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
+      - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
+      - {series: 'clickledger_certificate_invalid', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
     promql_expr_test:
@@ -86,6 +92,8 @@ tests:
           - {labels: '{alertname="SealLate"}', value: 1}
           - {labels: '{alertname="DiskFilling"}', value: 1}
           - {labels: '{alertname="SideDiskFull"}', value: 1}
+          - {labels: '{alertname="ColdDiskAway"}', value: 2}
+          - {labels: '{alertname="CertificateInvalid"}', value: 1}
           - {labels: '{alertname="FileRepaired"}', value: 1}
           - {labels: '{alertname="StateMended"}', value: 1}
           - {labels: '{alertname="ReplicaHalted"}', value: 1}

@@ -1,5 +1,6 @@
 package clickledger.server.admin.metrics;
 
+import clickledger.server.admin.health.CertificateWatch;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -56,7 +57,10 @@ final class ClusterMetrics {
         }
         asked.add(node.shards()
                 .callNode(node.self(), new SideDisks.Read(), TIMEOUT_MS)
-                .thenAccept(report -> report.disks().forEach(metrics::sideDisk)));
+                .thenAccept(metrics::sideDisks));
+        asked.add(node.shards()
+                .callNode(node.self(), new CertificateWatch.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::certificate));
         node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -85,6 +89,7 @@ final class ClusterMetrics {
                 "Replicas that can't run from their state, and have none to copy.",
                 none,
                 host.halts().size());
+        samples.gauge("cold_disk_hangs", "Whether it gives no answer.", none, flag(host.coldDiskHangs()));
         for (HostReport.Mended mend : host.mends()) {
             mends(Labels.of("shard", mend.shard().toString(), "kind", mend.kind()), mend.count(), mend.lastAtMs());
         }
@@ -108,6 +113,20 @@ final class ClusterMetrics {
                 "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
                 Labels.EMPTY,
                 seconds(clock.lagMs()));
+    }
+
+    private void certificate(CertificateWatch.Report report) {
+        samples.gauge(
+                "certificate_invalid",
+                "Whether the one that it shows clients has expired, or is not valid yet.",
+                Labels.EMPTY,
+                flag(report.problem() != null));
+    }
+
+    private void sideDisks(SideDisks.Report report) {
+        report.disks().forEach(this::sideDisk);
+        samples.gauge(
+                "cold_disk_absent", "Whether it is not mounted.", Labels.EMPTY, flag(report.coldAbsence() != null));
     }
 
     private void sideDisk(SideDisks.Space space) {
