@@ -6,7 +6,7 @@
 
 **Cause.** The time was saved only beside the configuration, so the cluster took itself for a new one.
 
-**Fix.** Each node saves it in `data.dir` too, and reads that if the other is missing or damaged. So the time lasts as long as the logs do.
+**Fix.** Each node saves it in `data.dir` too, and starts from the later of the two. So the time lasts as long as the logs do.
 
 **What lost.** The last stamp in the logs would need no file. But it is known only once a replica has replayed, which may take minutes, and a node that holds no click shard has none.
 

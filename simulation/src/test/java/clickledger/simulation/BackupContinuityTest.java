@@ -3,13 +3,13 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
 
-import java.time.Duration;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;

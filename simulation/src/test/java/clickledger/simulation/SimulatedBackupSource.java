@@ -1,8 +1,5 @@
 package clickledger.simulation;
 
-import clickledger.core.sealing.PeriodStatus;
-import clickledger.core.sealing.ListPeriods;
-import clickledger.core.sealing.Seal;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.clicks.outbox.HoldBatches;
@@ -14,6 +11,9 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.sealing.ListPeriods;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Scheduler;
 import java.io.IOException;

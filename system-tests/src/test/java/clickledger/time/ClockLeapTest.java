@@ -10,7 +10,9 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.time.NodeClock;
 import clickledger.server.node.Node;
+import clickledger.storage.disk.Durable;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
@@ -22,8 +24,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +92,44 @@ class ClockLeapTest {
             }
 
             assertTheLeapIsNotFollowed(today);
+        }
+    }
+
+    @Test
+    void configurationFoldersThatArePutBackDoNotTakeTheTimeBack() throws IOException {
+        try (EmbeddedCluster cluster = start(true)) {
+            Map<Path, byte[]> old = new HashMap<>();
+            for (int node = 1; node <= 3; node++) {
+                Path file = cluster.config(node).configDir().resolve("clock");
+                eventually().until(() -> Files.exists(file));
+                old.put(file, Files.readAllBytes(file));
+            }
+            shift = LEAP;
+            eventually()
+                    .until(() ->
+                            run("clock", "--confirm", Instant.now().plus(LEAP).toString())
+                                            .exitCode()
+                                    == 0);
+            for (int node = 1; node <= 3; node++) {
+                Path spare = cluster.config(node).dataDir().resolve("clock");
+                eventually()
+                        .until(() -> Durable.decode("clock", Files.readAllBytes(spare), 1, NodeClock.Saved.class)
+                                        .confirmations()
+                                > 0);
+            }
+            for (int node = 1; node <= 3; node++) {
+                cluster.stop(node);
+            }
+            for (Map.Entry<Path, byte[]> file : old.entrySet()) {
+                Files.write(file.getKey(), file.getValue());
+            }
+            for (int node = 1; node <= 3; node++) {
+                cluster.start(node);
+            }
+
+            String now =
+                    eventually().until(() -> client.get("/v1/clock").path("now").stringValue(null), Objects::nonNull);
+            assertThat(Instant.parse(now)).isAfter(Instant.now().plus(LEAP).minus(Duration.ofHours(1)));
         }
     }
 

@@ -1,6 +1,5 @@
 package clickledger.cli.backup;
 
-import clickledger.core.model.BillingCalendar;
 import clickledger.cli.local.Polling;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
@@ -9,6 +8,7 @@ import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;

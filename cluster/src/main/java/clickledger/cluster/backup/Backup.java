@@ -83,9 +83,11 @@ public final class Backup {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
         history.lackedBy(source, spec.allShards()).ifPresent(lack -> {
-            throw new ConfigException("the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
-                    + lack + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
-                    + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
+            throw new ConfigException(
+                    "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
+                            + lack
+                            + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
+                            + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
         });
     }
 

@@ -43,7 +43,9 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes) {
     private static Optional<String> shortfall(BackupSource source, ShardId shard, long index) {
         // This spares the shard a checkpoint.
         for (int node : source.nodes(shard)) {
-            if (source.checkpoint(shard, node).filter(own -> own.index() >= index).isPresent()) {
+            if (source.checkpoint(shard, node)
+                    .filter(own -> own.index() >= index)
+                    .isPresent()) {
                 return Optional.empty();
             }
         }

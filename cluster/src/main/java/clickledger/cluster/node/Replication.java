@@ -58,7 +58,6 @@ public record Replication(Peers peers, Router router, RaftHost host) {
     private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster) throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
-        NodeClock.Saved stood = file.read();
         return new NodeClock(
                 new NodeClock.Surroundings(
                         config.nodeId(),
@@ -73,6 +72,6 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                             file.save(readable);
                             spare.save(readable);
                         }),
-                stood == null ? spare.read() : stood);
+                ClockFile.latestOf(file, spare));
     }
 }

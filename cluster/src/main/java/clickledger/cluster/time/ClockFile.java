@@ -5,6 +5,9 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.replica.Futures;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +31,16 @@ public final class ClockFile {
         this.machine = machine;
     }
 
-    public NodeClock.@Nullable Saved read() throws IOException {
-        return SmallFile.readUnlessDamaged(disk, FILE, FORMAT, NodeClock.Saved.class)
+    /** Either folder may have been put back, or have been full. A confirmation may set the time back, so it counts first. */
+    public static NodeClock.@Nullable Saved latestOf(ClockFile one, ClockFile other) throws IOException {
+        return Stream.concat(one.read().stream(), other.read().stream())
+                .max(Comparator.comparingLong(NodeClock.Saved::confirmations)
+                        .thenComparingLong(NodeClock.Saved::timeMs))
                 .orElse(null);
+    }
+
+    private Optional<NodeClock.Saved> read() throws IOException {
+        return SmallFile.readUnlessDamaged(disk, FILE, FORMAT, NodeClock.Saved.class);
     }
 
     /** Returns at once. Of those that come during a write, only the last is written. */

@@ -1,12 +1,12 @@
 package clickledger.core.control;
 
-import clickledger.core.sealing.SavedSeals;
-import clickledger.core.sealing.Seal;
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.sealing.SavedSeals;
+import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenTable;
 import java.util.Arrays;

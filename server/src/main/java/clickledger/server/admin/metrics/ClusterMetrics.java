@@ -1,6 +1,5 @@
 package clickledger.server.admin.metrics;
 
-import clickledger.server.admin.health.CertificateWatch;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -11,6 +10,7 @@ import clickledger.core.ledger.CountReads;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.GetClusterTime;
+import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.ShardView;
 import clickledger.server.admin.health.SideDisks;
 import clickledger.server.billing.SealCache;
