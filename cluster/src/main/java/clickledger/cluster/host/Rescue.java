@@ -132,9 +132,9 @@ final class Rescue {
         long[] number = {first};
         Iterator<byte[]> loaded = entries.stream().map(Rescue::load).iterator();
         factory.get().salvage().find(own, loaded, next, lot -> {
-            // Format version 1 keeps no trace of a retraction that missed a void, so this one may have been undone.
+            // Format version 1 keeps no trace of a retraction that missed a void, so these may have been overtaken.
             Request<?> request = lot.request() instanceof RescuedVerdicts some && !some.committed() && !missesAreNoted
-                    ? some.only(row -> !row.isVoid())
+                    ? some.only(_ -> false)
                     : lot.request();
             Kept kept = new Kept(Wire.encode(request), lot.notBeforeMs(), lot.committed());
             try {

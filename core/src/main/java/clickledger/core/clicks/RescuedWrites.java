@@ -155,9 +155,12 @@ final class RescuedWrites {
         return nowMs + MARGIN_MS - HORIZON_MS;
     }
 
-    /** A miss has the stamp of the entry before it. So it may seem the earlier, but then the void was never committed. */
+    /**
+     * A miss has the stamp of the entry before it. So it may seem the earlier, but then the void was never committed. A
+     * retraction that was never committed may be the first try of the very one that missed.
+     */
     private static boolean isUndone(RescuedVerdicts.Row row, boolean committed, Verdicts.Outlook stored) {
-        return row.isVoid()
+        return (row.isVoid() || !committed)
                 && stored.of(row.verdict().clickId())
                         .hasMissedAfter(row.verdict(), committed ? row.stampMs() : Long.MIN_VALUE);
     }

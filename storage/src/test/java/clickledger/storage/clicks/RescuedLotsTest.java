@@ -54,6 +54,22 @@ class RescuedLotsTest {
         assertThat(successor.netClicks()).as("billable clicks after the undo").isOne();
     }
 
+    @Test
+    void aRetractionThatWasNeverCommittedWithdrawsNoVoidThatFollowedItsMiss() {
+        Attempt click = new Attempt("c", 1, 1, START_MS, 5, null);
+        Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
+        shard.store(click);
+        shard.call(new StoreVerdicts(List.of(voidOf("c", "bot"), undo), List.of(1)));
+        LoneShard successor = LoneShard.onManualClock();
+        successor.store(click);
+        successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
+        successor.store(voidOf("c", "bot"));
+
+        shard.salvaged().forEach(lot -> successor.call(lot.request()));
+
+        assertThat(successor.netClicks()).isZero();
+    }
+
     private static Verdict voidOf(String clickId, String reason) {
         return new Verdict("v", clickId, Verdict.Action.VOID, reason, null, "ann", null, reason, ClickRules.VERSION);
     }
