@@ -14,6 +14,6 @@ So the old test, which wanted service with no operator, was wrong. Its successor
 
 **Options that lost.** Making the survivor the only voter: a second survivor would be told that it is unwanted, and delete its folder. Exporting its rows for a restored cluster: that needs a backup, and loses what is over 24 h old.
 
-**What stays.** A log that was set aside as old or damaged is not read, though it may hold more than the survivor's. Old disks that are mounted again afterwards could elect a leader of their own.
+**What stays.** Old disks that are mounted again afterwards could elect a leader of their own.
 
 **Tests.** `LostMachinesTest.twoEmptiedDisksOfThreeAreFilledFromTheThird`, and `ForkTest.afterTwoDisksWereEmptied`, which also checks that nothing serves before the operator's word.

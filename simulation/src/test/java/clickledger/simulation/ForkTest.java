@@ -34,7 +34,6 @@ class ForkTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the next day seals")
     void daysSealAfterALedgerShardLostASeal() {
         assertThat(new ForkSchedule(1).sealsAfterLosingASeal(ShardId.ledger(0)))
                 .as("the next day seals")

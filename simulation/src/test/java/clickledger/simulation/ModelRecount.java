@@ -113,17 +113,26 @@ final class ModelRecount implements World.NodeService {
                 .toList();
         ModelDigests digests = new ModelDigests(calendar, period);
         rows.forEach(row -> digests.add(row.item(), row.stampMs()));
+        long cutPosition = manifest.segments().isEmpty()
+                ? 0
+                : manifest.segments().getLast().endPosition();
+        List<ArchivedSegment> own = manifest.segments().stream()
+                .filter(segment -> segment.lastStampMs() >= calendar.startMs(period))
+                .toList();
         return new Billed(
                 changes,
                 digests,
                 new Seal.ArchiveCut(
-                        rows.size(),
+                        cutPosition,
                         files.size(),
                         "0".repeat(64),
                         List.of(),
                         List.of(),
-                        0L,
-                        0L,
+                        own.isEmpty() ? cutPosition : own.getFirst().firstPosition(),
+                        own.stream()
+                                .mapToLong(segment -> segment.digest().attempts()
+                                        + segment.digest().verdicts())
+                                .sum(),
                         carried(shard, node, period, changes),
                         digests.judged()));
     }

@@ -3,6 +3,10 @@ package clickledger.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -118,6 +122,15 @@ class ScriptedCluster implements ReplicaContext, Shards {
             case Sealing.ClosePeriod close -> closed(close.period(), billed);
             case Sealing.HashPeriod hash ->
                 new Sealing.HashedPeriod(closed(hash.period(), billed), invoicesRoots[node], "e");
+            case Sealing.AskClosed ask ->
+                new Sealing.IsClosed(answered.stream()
+                        .anyMatch(past -> past instanceof Sealing.ClosePeriod close && close.period() == ask.period()));
+            case ReadManifest _ ->
+                new ArchiveManifest(
+                        List.of(new ArchivedSegment(0, 5, 0, 0, null, null, new RowsDigest(7, 0))),
+                        List.of(),
+                        Long.MAX_VALUE,
+                        false);
             default -> throw new AssertionError(request);
         };
     }

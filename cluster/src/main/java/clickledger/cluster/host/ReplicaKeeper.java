@@ -11,6 +11,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class ReplicaKeeper {
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
     private final Recovery recovery;
-    private final Rescue rescue;
+    final Rescue rescue;
     private final ForkWatch forks;
 
     /** Completes with {@code Closed} or {@code Removed}. */
@@ -336,6 +337,10 @@ final class ReplicaKeeper {
             return rested;
         }
         trust.runFailed(cause, loop.elapsedMs() - startMs);
+        if (trust.level() == Trust.Level.DOUBTED) {
+            // The others take it during the pause. If it ran, it would take the same, and never find a newer one.
+            Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), MAX_PAUSE_MS));
+        }
         services.incidents().replicaFailed();
         if (pauseMs == MAX_PAUSE_MS || cause instanceof IOException || cause instanceof DamagedFileException) {
             LOG.warn("{} stopped, and starts again in {} ms: {}", shard, pauseMs, cause.toString());

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.machine.Disk;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
@@ -27,6 +28,7 @@ final class Revival {
 
     private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
     private static final long TIMEOUT_MS = 1000;
+    private static final long RESCUE_TIMEOUT_MS = 120_000;
 
     /** The latest log first, and the lowest node among equals, so that all nodes choose the same. */
     private static final Comparator<Remains> BEST_FIRST = Comparator.comparingLong(Remains::lastTerm)
@@ -50,6 +52,10 @@ final class Revival {
         }
     }
 
+    /** Has a node rescue what its retired logs hold beyond the log that the shard goes on from. */
+    @Format(value = "revival.rescue-retired", since = 2)
+    record RescueRetired(ShardId shard, long lastIndex, long lastTerm) implements Request<Done> {}
+
     private final HostServices services;
     private final Map<ShardId, ReplicaKeeper> keepers;
 
@@ -61,6 +67,10 @@ final class Revival {
     void serve() {
         services.transport()
                 .serve(Ask.class, (_, ask) -> CompletableFuture.supplyAsync(() -> answer(ask), services.loop()));
+        services.transport()
+                .serve(
+                        RescueRetired.class,
+                        (_, ask) -> Steps.done().thenComposeAsync(_ -> rescue(ask), services.loop()));
     }
 
     /** The consent ends once all the node's replicas serve, so that it can't cover a later loss. */
@@ -96,6 +106,17 @@ final class Revival {
         return Remains.of(member);
     }
 
+    private CompletableFuture<Done> rescue(RescueRetired ask) {
+        ReplicaKeeper keeper = keepers.get(ask.shard());
+        if (keeper == null) {
+            throw ReplicaRun.catchingUp(ask.shard(), services.self());
+        }
+        RetiredLogs logs = new RetiredLogs(services.machine().data(), ask.shard());
+        return services.loop()
+                .blocking(() -> logs.commandsBeyond(ask.lastIndex(), ask.lastTerm()))
+                .thenCompose(commands -> keeper.rescue.keep(null, commands, null));
+    }
+
     /** Every voter's node must answer: one that is away may have its log, and more in it. */
     private CompletableFuture<Done> revive(ReplicaKeeper keeper) {
         RaftMember member = keeper.member();
@@ -106,10 +127,9 @@ final class Revival {
                 .adopt(Futures.each(
                         member.status().voterNodes(),
                         node -> services.transport().call(node, new Ask(keeper.shard), TIMEOUT_MS)))
-                .handle((all, failure) -> {
-                    if (failure == null) {
-                        decide(member, all);
-                    } else {
+                .thenCompose(all -> decide(member, all))
+                .handle((_, failure) -> {
+                    if (failure != null) {
                         LOG.warn(
                                 "{} can go on without lost disks only once all its nodes answer: {}",
                                 keeper.shard,
@@ -119,17 +139,34 @@ final class Revival {
                 });
     }
 
-    private void decide(RaftMember member, List<Remains> all) {
+    private CompletableFuture<?> decide(RaftMember member, List<Remains> all) {
         List<MemberId> present = all.stream().map(Remains::member).toList();
         Remains best = all.stream().min(BEST_FIRST).orElseThrow();
-        if (best.equals(Remains.of(member)) && !member.log().voters().isQuorum(present::contains)) {
-            member.impose(present, all.stream().mapToLong(Remains::term).max().orElseThrow());
-            services.mends()
-                    .add(
-                            member.shard(),
-                            "lost_disks",
-                            "most of its voters had lost their logs, so it goes on from this node's entry "
-                                    + best.lastIndex() + ". What only the lost disks held is gone");
+        if (!best.equals(Remains.of(member)) || member.log().voters().isQuorum(present::contains)) {
+            return Steps.done();
         }
+        // First, since a replica deletes its retired logs once it serves.
+        RescueRetired rescue = new RescueRetired(member.shard(), best.lastIndex(), best.lastTerm());
+        return services.loop()
+                .adopt(Futures.each(present, each -> services.transport().call(each.node(), rescue, RESCUE_TIMEOUT_MS)))
+                .thenRun(() -> {
+                    if (best.equals(Remains.of(member))) {
+                        impose(
+                                member,
+                                present,
+                                all.stream().mapToLong(Remains::term).max().orElseThrow());
+                    }
+                });
+    }
+
+    private void impose(RaftMember member, List<MemberId> present, long latestTerm) {
+        long lastIndex = member.log().lastIndex();
+        member.impose(present, latestTerm);
+        services.mends()
+                .add(
+                        member.shard(),
+                        "lost_disks",
+                        "most of its voters had lost their logs, so it goes on from this node's entry " + lastIndex
+                                + ". What only the lost disks held is gone");
     }
 }

@@ -33,7 +33,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
     /** Whether it has a log, or had one and has not deleted it and the replica's files. */
     boolean isExpected() throws IOException {
         return marks.notes(shard).stream().anyMatch(note -> note.key().node() == node && !note.deleted())
-                || !data.list(retiredFolder()).isEmpty()
+                || !data.list(retired().folder()).isEmpty()
                 || data.exists(current().path())
                 || data.exists(shard + "/files");
     }
@@ -65,10 +65,10 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
         if (newcomer.isPresent()) {
             log = takeBack(newcomer.get(), checkpoint);
         }
-        List<Integer> retired = retiredNumbers();
+        List<Integer> retired = retired().numbers();
         for (int i = 1; i <= retired.size() - MAX_RETIRED; i++) {
             // The first was the last to serve. The others never did.
-            data.delete(retiredPath(retired.get(i)));
+            data.delete(retired().path(retired.get(i)));
         }
         if (log == null) {
             LOG.info("{} has no log to go on with, and joins as a newcomer", shard);
@@ -112,8 +112,8 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
     }
 
     private Optional<String> findRetired(Base checkpoint, Predicate<RecoveredLog> wanted) throws IOException {
-        for (int number : retiredNumbers().reversed()) {
-            LogFolder folder = new LogFolder(data, retiredPath(number));
+        for (int number : retired().numbers().reversed()) {
+            LogFolder folder = new LogFolder(data, retired().path(number));
             try {
                 RecoveredLog log = folder.recover(checkpoint);
                 if (wanted.test(log) && objection(log).isEmpty()) {
@@ -140,7 +140,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
     }
 
     void dropRetired() throws IOException {
-        data.delete(retiredFolder());
+        data.delete(retired().folder());
     }
 
     /** The marks stay, since an old copy of the disk may bring the log back. */
@@ -206,24 +206,12 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
         return new LogFolder(data, shard + "/log");
     }
 
-    private String retiredFolder() {
-        return shard + "/log.retired";
-    }
-
-    private String retiredPath(int number) {
-        return retiredFolder() + "/" + number;
+    private RetiredLogs retired() {
+        return new RetiredLogs(data, shard);
     }
 
     private String nextRetiredPath() throws IOException {
-        List<Integer> numbers = retiredNumbers();
-        return retiredPath(numbers.isEmpty() ? 1 : numbers.getLast() + 1);
-    }
-
-    private List<Integer> retiredNumbers() throws IOException {
-        return data.list(retiredFolder()).stream()
-                .filter(name -> name.matches("\\d{1,9}"))
-                .map(Integer::valueOf)
-                .sorted()
-                .toList();
+        List<Integer> numbers = retired().numbers();
+        return retired().path(numbers.isEmpty() ? 1 : numbers.getLast() + 1);
     }
 }

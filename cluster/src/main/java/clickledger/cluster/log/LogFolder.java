@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -61,6 +63,34 @@ public record LogFolder(Disk disk, String path) {
      */
     public RecoveredLog recover(Base checkpoint) throws IOException {
         return new RecoveredLog(this, checkpoint);
+    }
+
+    /**
+     * The commands that a log with this last entry can't have, in order. It reads each segment up to its first damage, so there may
+     * be gaps.
+     */
+    public List<LogPayload> commandsBeyond(long lastIndex, long lastTerm) throws IOException {
+        SortedMap<Long, LogPayload> commands = new TreeMap<>();
+        for (Segment segment : segments(_ -> {})) {
+            byte[] file;
+            try {
+                file = segment.readAll();
+            } catch (UnreadableException _) {
+                continue;
+            }
+            for (int start : SegmentScan.of(file).starts()) {
+                LogRecord record = RecordFormat.decode(
+                        file, start, size -> new LogPayload(segment.place(start, size), size), segment.path());
+                if (record instanceof LogRecord.Truncation(long firstIndex)) {
+                    commands.tailMap(firstIndex).clear();
+                } else if (record instanceof LogRecord.Append(long index, Entry.Command(long term, LogPayload payload))
+                        && (index > lastIndex || term > lastTerm)
+                        && payload.sizeBytes() > 0) {
+                    commands.put(index, payload);
+                }
+            }
+        }
+        return List.copyOf(commands.values());
     }
 
     /** Nothing if the file is missing or empty. Each segment can stand in for it. */

@@ -1,6 +1,7 @@
 package clickledger.core.ledger;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Request;
 import java.util.Collections;
@@ -84,22 +85,40 @@ public final class Sealing {
      * Writes and publishes {@code recount} entries, through the leader. It does nothing unless the period is
      * open and has exactly {@code basedOn} adjustments, as many as the sums that were compared. So a repeated or a
      * stale request changes nothing. Each window may be named once.
+     *
+     * @param reopens whether to undo the close of the period, and of later ones, first. That is for a close which no seal
+     *     names, and which followed a history that a shard has lost
      */
     @Format("ledger.adjust")
-    public record Adjust(int period, int round, long basedOn, List<Adjustment> adjustments)
-            implements Request<Adjusted> {}
+    public record Adjust(
+            int period,
+            int round,
+            long basedOn,
+            List<Adjustment> adjustments,
+            @Since(2) boolean reopens) implements Request<Adjusted> {
+        public Adjust(int period, int round, long basedOn, List<Adjustment> adjustments) {
+            this(period, round, basedOn, adjustments, false);
+        }
+    }
 
     /** How many adjustments the period has in this shard now. */
     @Format("ledger.adjusted")
     public record Adjusted(long adjustments) {}
 
     /**
-     * Closes a period for good, through the leader, and writes its invoices. Periods close in order. Fails with
+     * Closes a period, through the leader, and writes its invoices. Periods close in order. Fails with
      * {@code CONFLICT} unless the period has as many {@code adjustments} as the sums that were compared. Asking
      * again gives the same answer.
      */
     @Format("ledger.close-period")
     public record ClosePeriod(int period, long adjustments) implements Request<ClosedPeriod> {}
+
+    /** Whether the asked replica has closed the period. With {@code current}, only the leader answers, after a read barrier. */
+    @Format(value = "ledger.ask-closed", since = 2)
+    public record AskClosed(int period, boolean current) implements Request<IsClosed> {}
+
+    @Format(value = "ledger.is-closed", since = 2)
+    public record IsClosed(boolean closed) {}
 
     /**
      * What a close has fixed.

@@ -4,6 +4,7 @@ import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.Adjust;
 import clickledger.core.ledger.Sealing.Adjusted;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -156,8 +157,22 @@ final class Adjuster {
                 ledger,
                 adjustments.getFirst());
         // A round is named after its first adjustment, which needs no state of its own to stay unique.
-        Adjust adjust = new Adjust(period, Math.toIntExact(basedOn + 1), basedOn, adjustments);
-        return context.shards().callLeader(ledger, adjust, timeoutMs);
+        int round = Math.toIntExact(basedOn + 1);
+        return mustReopen(ledger)
+                .thenCompose(reopens -> context.shards()
+                        .callLeader(ledger, new Adjust(period, round, basedOn, adjustments, reopens), timeoutMs));
+    }
+
+    /** The barrier shows that this is no deposed leader, whose successor has sealed the period. */
+    private CompletableFuture<Boolean> mustReopen(ShardId ledger) {
+        if (context.formatVersion() < 2) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return context.shards()
+                .callLeader(ledger, new Sealing.AskClosed(period, true), FIRST_TIMEOUT_MS)
+                .thenCompose(answer -> answer.closed()
+                        ? context.readBarrier().thenApply(_ -> !waits.haveEnded())
+                        : CompletableFuture.completedFuture(false));
     }
 
     private static Adjustment adjustment(WindowKey window, Sides sides, String where) {

@@ -14,6 +14,7 @@ import clickledger.core.sealing.PeriodStatus.State;
 import clickledger.core.time.ClusterClock;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,14 +44,23 @@ public final class Periods implements Concern {
 
     @Override
     public Object apply(Object entry) {
+        if (entry instanceof SealBasis.Withdraw(String hash)) {
+            Optional<SealChain> shorter = chain.without(hash);
+            shorter.ifPresent(this::goOnFrom);
+            return shorter.isPresent();
+        }
         Seal seal = (Seal) entry;
         if (seal.period() == firstUnsealed()) {
-            chain = chain.plus(seal);
-            if (sealer != null) {
-                leadershipChanged(true);
-            }
+            goOnFrom(chain.plus(seal));
         }
         return Done.DONE;
+    }
+
+    private void goOnFrom(SealChain next) {
+        chain = next;
+        if (sealer != null) {
+            leadershipChanged(true);
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +72,18 @@ record SealChain(List<Seal> seals, @Since(1) @Nullable List<Volume> volumes) {
         return new SealChain(Stream.concat(seals.stream(), Stream.of(next)).toList(), volumes);
     }
 
-    /** With the seals that a chain which has grown from this one has gained. */
+    /** Without its newest seal, if that has this hash. The first seal after the volumes stays. */
+    Optional<SealChain> without(String hash) {
+        return seals.size() > (volumes == null ? 0 : 1)
+                        && seals.getLast().hash().equals(hash)
+                ? Optional.of(new SealChain(List.copyOf(seals.subList(0, seals.size() - 1)), volumes))
+                : Optional.empty();
+    }
+
+    /** Its volumes, and the seals that follow them in a later state of the chain. */
     SealChain followedBy(SealChain later) {
-        int lastPeriod = seals.isEmpty() ? Integer.MIN_VALUE : seals.getLast().period();
-        Stream<Seal> gained = later.seals.stream().filter(seal -> seal.period() > lastPeriod);
-        return new SealChain(Stream.concat(seals.stream(), gained).toList(), volumes);
+        return new SealChain(
+                later.seals.stream().filter(seal -> !isFiled(seal.period())).toList(), volumes);
     }
 
     boolean isDueForFiling() {

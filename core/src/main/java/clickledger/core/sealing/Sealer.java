@@ -49,6 +49,7 @@ final class Sealer {
     private final List<Recounter> recounters;
     private final Adjuster adjuster;
     private final LedgerPairs pairs;
+    private final SealBasis basis;
     private boolean prepared;
 
     Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, @Nullable Seal previous) {
@@ -65,11 +66,15 @@ final class Sealer {
                 .map(shard -> new Recounter(context, shard, period, null))
                 .toList();
         this.pairs = new LedgerPairs(context);
+        this.basis = new SealBasis(control);
         this.adjuster = new Adjuster(context, period, waits, recounters);
     }
 
     void start() {
         term.execute(this::awaitCut);
+        // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
+        term.execute(() -> context.loop()
+                .orStop(new Waits(context.loop(), term).until("the last seal", () -> basis.requireKept(previous))));
     }
 
     /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */
@@ -121,10 +126,12 @@ final class Sealer {
             });
         }
         adjuster.overruleAllBut(recounts);
-        return each(
-                        recounters,
-                        recounter -> recounter.keepCarried(
-                                recounts.get(recounter.shard().index())))
+        return basis.requireKept(previous)
+                .thenCompose(_ -> each(recounters, recounter -> {
+                    Result result = recounts.get(recounter.shard().index());
+                    return basis.requireCurrent(recounter, period, result.archive())
+                            .thenCompose(_ -> recounter.keepCarried(result));
+                }))
                 .thenCompose(_ -> each(ledgers, ledger -> close(ledger, billed.get(ledger.index()))))
                 .thenCompose(this::hash)
                 .thenCompose(hashed -> control.propose(Seals.of(

@@ -32,6 +32,11 @@ final class Waits {
         return done;
     }
 
+    /** Whether this replica has stopped working on the seal, as when it is sealed or another leads. */
+    boolean haveEnded() {
+        return term.hasEnded();
+    }
+
     List<String> describe() {
         List<String> lines = new ArrayList<>();
         problems.forEach((what, problem) -> lines.add(problem.isEmpty() ? what : what + " (" + problem + ")"));

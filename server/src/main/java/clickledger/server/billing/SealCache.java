@@ -12,13 +12,17 @@ import clickledger.server.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
-/** What this node has learned of seals. A seal never changes, so the control shard is asked for each only once. */
+/** What this node has learned of seals. A seal may be made anew after a fork, so it asks again now and then. */
 public final class SealCache {
     private static final int MAX_KEPT = 400;
+    private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private record Known(Seal seal, long sinceNanos) {}
 
     private final NodeServices node;
-    private final Map<Integer, Seal> kept = new ConcurrentHashMap<>();
+    private final Map<Integer, Known> kept = new ConcurrentHashMap<>();
 
     public SealCache(NodeServices node) {
         this.node = node;
@@ -26,24 +30,31 @@ public final class SealCache {
 
     /** Fails with 409 until the period is sealed, and with 404 if it is before the first. */
     public CompletableFuture<Seal> of(int period) {
-        Seal known = kept.get(period);
-        if (known != null) {
-            return CompletableFuture.completedFuture(known);
+        Known known = kept.get(period);
+        if (known != null && System.nanoTime() - known.sinceNanos() < FRESH_NANOS) {
+            return CompletableFuture.completedFuture(known.seal());
         }
         return node.ask(ShardId.CONTROL, new GetPeriod(period)).handle((status, failure) -> {
             if (failure != null) {
                 Refusal refusal = Refusal.of(failure);
+                if (known != null && refusal.code() != Refusal.Code.NOT_FOUND) {
+                    // Invoices can be read while the control shard is away.
+                    kept.replace(period, known, new Known(known.seal(), System.nanoTime()));
+                    return known.seal();
+                }
+                kept.remove(period);
                 boolean toCome = refusal.code() == Refusal.Code.NOT_FOUND
                         && period >= node.spec().firstPeriod();
                 throw toCome ? notSealed(period) : Problem.of(refusal);
             }
             if (status.seal() == null) {
+                kept.remove(period);
                 throw notSealed(period);
             }
             if (kept.size() >= MAX_KEPT) {
                 kept.clear();
             }
-            kept.put(period, status.seal());
+            kept.put(period, new Known(status.seal(), System.nanoTime()));
             return status.seal();
         });
     }

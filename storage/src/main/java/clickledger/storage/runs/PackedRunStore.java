@@ -13,7 +13,6 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Statement;
-import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Mends;
 import java.util.Arrays;
@@ -139,8 +138,8 @@ public final class PackedRunStore implements RunStore {
     }
 
     @Override
-    public Statement.Writer writeStatement(int period) {
-        return new PackedStatement.FileWriter(files, BillingCalendar.name(period) + ".statement");
+    public Statement.Writer writeStatement(String name) {
+        return new PackedStatement.FileWriter(files, name + ".statement");
     }
 
     @Override

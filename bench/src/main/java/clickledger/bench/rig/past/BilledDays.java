@@ -101,16 +101,9 @@ final class BilledDays {
         Sealing.ClosedPeriod closed = ledger.ask(new Sealing.ClosePeriod(period, 0));
         long firstNumber = Seals.firstInvoiceNumbers(List.of(closed), previous).getFirst();
         Sealing.HashedPeriod hashed = ledger.ask(new Sealing.HashPeriod(period, firstNumber));
+        long cutPosition = past.firstPosition(past.firstSegment(day + 1));
         Seal.ArchiveCut noFiles = new Seal.ArchiveCut(
-                past.firstPosition(past.firstSegment(day + 1)),
-                0,
-                "0".repeat(64),
-                List.of(),
-                List.of(),
-                0L,
-                0L,
-                List.of(),
-                null);
+                cutPosition, 0, "0".repeat(64), List.of(), List.of(), cutPosition, 0L, List.of(), null);
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
         previous =
                 Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous, FormatVersion.newest());
@@ -147,8 +140,8 @@ final class BilledDays {
         }
 
         @Override
-        public Statement.Writer writeStatement(int period) {
-            return store.writeStatement(period);
+        public Statement.Writer writeStatement(String name) {
+            return store.writeStatement(name);
         }
 
         @Override

@@ -39,6 +39,7 @@ final class BatchSender {
     private long acknowledged;
     private long roundMs = Long.MIN_VALUE;
     private long awaitedBatch;
+    private long lastClosed;
 
     /** Whether the last answer showed that the ledger has lost batches which the lane has dropped as delivered. */
     private boolean ledgerWentBack;
@@ -68,6 +69,10 @@ final class BatchSender {
     /** Delivers up to this batch without waiting for a round. */
     void hurry(long batch) {
         awaitedBatch = batch;
+    }
+
+    void noteClosed(long batch) {
+        lastClosed = batch;
     }
 
     void wake() {
@@ -110,8 +115,12 @@ final class BatchSender {
                                 retry();
                                 return;
                             }
-                            boolean advanced = applied.number() > acknowledged;
-                            acknowledged = applied.number();
+                            // Batches that this shard has not made yet are those of a history that it has lost.
+                            long number = Math.min(
+                                    applied.number(),
+                                    Math.max(lastClosed, batches.getLast().number()));
+                            boolean advanced = number > acknowledged;
+                            acknowledged = number;
                             ledgerWentBack = acknowledged < lane.delivered();
                             if (!advanced) {
                                 retry();

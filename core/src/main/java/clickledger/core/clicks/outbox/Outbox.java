@@ -61,6 +61,7 @@ public final class Outbox {
         throughMs = any.throughMs();
         for (int i = 0; i < lanes.size(); i++) {
             lanes.get(i).add(parts.get(i));
+            senders.get(i).noteClosed(any.number());
             if (awaited) {
                 senders.get(i).hurry(any.number());
             }

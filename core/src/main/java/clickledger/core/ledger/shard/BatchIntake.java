@@ -75,7 +75,8 @@ final class BatchIntake {
         if (request.batches().stream().anyMatch(batch -> batch.bytes() > DeltaBatch.MAX_ROW_BYTES)) {
             throw new Refusal(Refusal.Code.INVALID, "a batch of click shard " + source + " is too large for the log");
         }
-        if (request.batches().isEmpty() || request.batches().getLast().number() <= positions.lastBatch(source)) {
+        if (request.batches().isEmpty()
+                || isKnown(positions.source(source), request.batches().getLast())) {
             return CompletableFuture.completedFuture(applied(source));
         }
         if (waitingBySource[source] >= MAX_WAITING_PER_SOURCE) {
@@ -93,6 +94,11 @@ final class BatchIntake {
         Refusal refusal = new Refusal(Refusal.Code.NOT_LEADER, context.shard() + " has changed its leader");
         waiting.forEach(delivery -> delivery.answer().completeExceptionally(refusal));
         waiting.clear();
+    }
+
+    private boolean isKnown(SourcePosition position, DeltaBatch batch) {
+        return batch.number() <= position.batch()
+                && !(context.formatVersion() >= 2 && Positions.startsAnew(position, batch));
     }
 
     private void count(Delivery delivery, int change) {
@@ -158,7 +164,8 @@ final class BatchIntake {
             taken.add(waiting.removeFirst());
             int source = taken.getLast().request().source();
             for (DeltaBatch batch : taken.getLast().request().batches()) {
-                if (batch.number() != reached.get(source).batch() + 1) {
+                if (isKnown(reached.get(source), batch)
+                        || batch.number() > reached.get(source).batch() + 1) {
                     continue;
                 }
                 long entryBytes = rowBytes + batch.bytes() + (long) batches.size() * BATCH_OVERHEAD_BYTES;

@@ -46,6 +46,7 @@ record LedgerCheckpoint(
                                         ? "the close of "
                                                 + BillingCalendar.name(
                                                         saved.chain().period())
+                                                + (saved.edition() == 0 ? "" : ", edition " + saved.edition())
                                         : saved.file().name()))
                 .flatMap(claims -> claims)
                 .toList();

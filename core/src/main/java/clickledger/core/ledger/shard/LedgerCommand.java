@@ -21,8 +21,14 @@ sealed interface LedgerCommand {
 
     record SourcedBatch(int source, DeltaBatch batch) {}
 
+    /** As {@code Sealing.Adjust}. */
     @Format("ledger.log.correct")
-    record Correct(int period, int round, long basedOn, List<Adjustment> adjustments) implements LedgerCommand {}
+    record Correct(
+            int period,
+            int round,
+            long basedOn,
+            List<Adjustment> adjustments,
+            @Since(2) boolean reopens) implements LedgerCommand {}
 
     /** Publishes what is pending, and takes a checkpoint. */
     @Format("ledger.log.save")

@@ -92,6 +92,9 @@ public final class LedgerReplica implements Replica {
                 }
             }
             case Correct correct -> {
+                if (correct.reopens() && positions.reopen(correct.period(), correct.basedOn())) {
+                    writer.reopen(correct.period());
+                }
                 if (positions.standsAt(correct.period(), correct.basedOn())
                         && !correct.adjustments().isEmpty()) {
                     publish();
@@ -112,7 +115,7 @@ public final class LedgerReplica implements Replica {
                 if (positions.standsAt(close.period(), close.adjustments())
                         && close.period() == positions.closedThrough() + 1) {
                     positions.closeNext();
-                    writer.close(close.period());
+                    writer.close(close.period(), positions.reopenings());
                 }
             }
         }
@@ -167,6 +170,7 @@ public final class LedgerReplica implements Replica {
                 case Sealing.SumBuckets sum -> sealing.sumBuckets(sum);
                 case Sealing.SumWindows sum -> sealing.sumWindows(sum);
                 case Sealing.HashPeriod hash -> sealing.hash(hash);
+                case Sealing.AskClosed ask -> sealing.isClosed(ask);
                 case Sealing.Adjust adjust -> {
                     leadersIntake();
                     yield sealing.adjust(adjust);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -126,11 +127,26 @@ final class LedgerWriter {
         publishing.run(() -> runSet.show(watermarkMs));
     }
 
-    void close(int period) {
+    void close(int period, int edition) {
         publishing.run(() -> {
-            statements.close(chains.getOrDefault(period, Chain.empty(period)));
+            statements.close(chains.getOrDefault(period, Chain.empty(period)), edition);
             chains.remove(period);
         });
+    }
+
+    /** The chains of this period and the later ones go on from where they were closed. */
+    void reopen(int period) {
+        publishing.run(() -> statements.dropFrom(period).stream()
+                .filter(chain -> chain.entries() > 0)
+                .forEach(chain -> chains.put(chain.period(), chain)));
+    }
+
+    /** The head of the period's chain, which changes with any entry that is billed to it. Call it once {@link #settled}. */
+    String headOf(int period) {
+        return statements
+                .chainOf(period)
+                .orElseGet(() -> chains.getOrDefault(period, Chain.empty(period)))
+                .head();
     }
 
     /** Saves the state after the log entry at {@code index}, once all earlier work is done. */
@@ -138,9 +154,9 @@ final class LedgerWriter {
         long startMs = context.loop().elapsedMs();
         publishing.run(() -> {
             List<Chain> chainsThen = List.copyOf(chains.values());
+            Supplier<List<Statements.Saved>> statementsThen = statements.capture();
             saving.add(() -> runSet.flush(positions.publishes()).thenCompose(runs -> {
-                LedgerCheckpoint state =
-                        new LedgerCheckpoint(positions, chainsThen, runs, statements.save(positions.closedThrough()));
+                LedgerCheckpoint state = new LedgerCheckpoint(positions, chainsThen, runs, statementsThen.get());
                 return context.loop()
                         .background(() -> new Checkpoint(index, Wire.encode(state), state.files()))
                         .thenCompose(context::save)

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.io.Since;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.Publish.SourceRange;
@@ -30,6 +31,7 @@ final class Positions {
     private long watermarkMs;
     private long publishes;
     private int closedThrough;
+    private int reopenings;
     private boolean netsVerdicts;
 
     /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
@@ -38,12 +40,13 @@ final class Positions {
             long appliedBytes,
             long publishes,
             int closedThrough,
-            SortedMap<Integer, Long> adjustments) {
+            SortedMap<Integer, Long> adjustments,
+            @Since(2) int reopenings) {
 
         static Saved initial(ClusterSpec spec) {
             SourcePosition start = new SourcePosition(0, spec.createdAtMs(), 0);
             return new Saved(
-                    Collections.nCopies(spec.clickShards(), start), 0, 0, spec.firstPeriod() - 1, new TreeMap<>());
+                    Collections.nCopies(spec.clickShards(), start), 0, 0, spec.firstPeriod() - 1, new TreeMap<>(), 0);
         }
     }
 
@@ -55,6 +58,7 @@ final class Positions {
         appliedBytes = saved.appliedBytes();
         publishes = saved.publishes();
         closedThrough = saved.closedThrough();
+        reopenings = saved.reopenings();
         watermarkMs = lowestThroughMs(sources);
     }
 
@@ -62,7 +66,7 @@ final class Positions {
         if (!sources.equals(published)) {
             throw new IllegalStateException("a checkpoint must follow a publish");
         }
-        return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments));
+        return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments), reopenings);
     }
 
     /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
@@ -74,7 +78,7 @@ final class Positions {
     /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
     private void apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
-        if (batch.number() != position.batch() + 1) {
+        if (batch.number() != position.batch() + 1 && !startsAnew(position, batch)) {
             return;
         }
         sources.set(source, after(position, batch));
@@ -88,6 +92,11 @@ final class Positions {
         }
         pendingBytes += batch.bytes();
         appliedBytes += batch.bytes();
+    }
+
+    /** An old number with a new time shows that the source has lost batches, and gives their numbers again. */
+    static boolean startsAnew(SourcePosition position, DeltaBatch batch) {
+        return batch.number() <= position.batch() && batch.throughMs() > position.throughMs();
     }
 
     static SourcePosition after(SourcePosition position, DeltaBatch batch) {
@@ -157,6 +166,20 @@ final class Positions {
         closedThrough++;
     }
 
+    /** Opens the period and all later ones again, if it is closed and has had exactly so many adjustments. Says whether it did. */
+    boolean reopen(int period, long adjustmentCount) {
+        if (period < spec.firstPeriod() || period > closedThrough || adjustments(period) != adjustmentCount) {
+            return false;
+        }
+        closedThrough = period - 1;
+        reopenings++;
+        return true;
+    }
+
+    int reopenings() {
+        return reopenings;
+    }
+
     boolean isDrained(int period) {
         return watermarkMs >= spec.calendar().cutMs(period);
     }
@@ -167,6 +190,10 @@ final class Positions {
 
     List<SourcePosition> sources() {
         return List.copyOf(sources);
+    }
+
+    SourcePosition source(int source) {
+        return sources.get(source);
     }
 
     long lastBatch(int source) {

@@ -29,9 +29,9 @@ final class SealHandler {
     private @Nullable Scan lastScan;
     private @Nullable Hashes lastHashes;
 
-    private record Hashes(Sealing.HashPeriod request, CompletableFuture<Sealing.HashedPeriod> hashed) {}
+    private record Hashes(Sealing.HashPeriod request, int reopenings, CompletableFuture<Sealing.HashedPeriod> hashed) {}
 
-    private record Scan(int period, long adjustments, CompletableFuture<PartitionSums> sums) {}
+    private record Scan(int period, long adjustments, String head, CompletableFuture<PartitionSums> sums) {}
 
     SealHandler(ReplicaContext context, Positions positions, LedgerWriter writer) {
         this.context = context;
@@ -39,20 +39,32 @@ final class SealHandler {
         this.writer = writer;
     }
 
+    /** A click shard that has lost its history may still add to a period that is drained, so the chain says whether a scan holds. */
     CompletableFuture<PartitionSums> sumPartitions(Sealing.SumPartitions request) {
         int period = request.period();
         long adjustments = positions.adjustments(period);
-        if (lastScan == null
-                || lastScan.period() != period
-                || lastScan.adjustments() != adjustments
-                || lastScan.sums().isCompletedExceptionally()) {
-            lastScan = new Scan(
-                    period,
-                    adjustments,
-                    scan(period, view -> new PartitionSums(adjustments, PeriodSums.partitions(view, period))));
-        }
-        // A copy, because a caller that times out may complete what it was given.
-        return lastScan.sums().copy();
+        requireDrained(period);
+        return writer.settled().thenCompose(_ -> {
+            String head = writer.headOf(period);
+            if (lastScan == null
+                    || lastScan.period() != period
+                    || lastScan.adjustments() != adjustments
+                    || !lastScan.head().equals(head)
+                    || lastScan.sums().isCompletedExceptionally()) {
+                lastScan = new Scan(
+                        period,
+                        adjustments,
+                        head,
+                        read(view -> new PartitionSums(adjustments, PeriodSums.partitions(view, period))));
+            }
+            return lastScan.sums();
+        });
+    }
+
+    CompletableFuture<Sealing.IsClosed> isClosed(Sealing.AskClosed request) {
+        CompletableFuture<?> current =
+                request.current() ? context.readBarrier() : CompletableFuture.completedFuture(null);
+        return current.thenApply(_ -> new Sealing.IsClosed(request.period() <= positions.closedThrough()));
     }
 
     CompletableFuture<Sealing.BucketSums> sumBuckets(Sealing.SumBuckets request) {
@@ -68,8 +80,8 @@ final class SealHandler {
     CompletableFuture<Sealing.Adjusted> adjust(Sealing.Adjust request) {
         requireDrained(request.period());
         requireWellFormed(request.adjustments());
-        LedgerCommand command =
-                new LedgerCommand.Correct(request.period(), request.round(), request.basedOn(), request.adjustments());
+        LedgerCommand command = new LedgerCommand.Correct(
+                request.period(), request.round(), request.basedOn(), request.adjustments(), request.reopens());
         return context.log(command).thenCompose(_ -> {
             Sealing.Adjusted adjusted = new Sealing.Adjusted(positions.adjustments(request.period()));
             return writer.settled().thenApply(_ -> adjusted);
@@ -101,10 +113,12 @@ final class SealHandler {
         ReadHandler.requireClosed(context, positions, period);
         if (lastHashes == null
                 || !lastHashes.request().equals(request)
+                || lastHashes.reopenings() != positions.reopenings()
                 || lastHashes.hashed().isCompletedExceptionally()) {
             ClusterSpec spec = context.spec();
             lastHashes = new Hashes(
                     request,
+                    positions.reopenings(),
                     writer.settled()
                             .thenCompose(_ -> writer.statements().of(period))
                             .thenCompose(written -> scan(
@@ -121,7 +135,11 @@ final class SealHandler {
     /** Reads the view as it stands after the entries applied so far, and before any later one. */
     private <T> CompletableFuture<T> scan(int period, Function<View, T> read) {
         requireDrained(period);
-        return writer.settled().thenCompose(_ -> writer.runSet().read(context.loop()::background, read));
+        return writer.settled().thenCompose(_ -> read(read));
+    }
+
+    private <T> CompletableFuture<T> read(Function<View, T> read) {
+        return writer.runSet().read(context.loop()::background, read);
     }
 
     private void requireDrained(int period) {

@@ -2,6 +2,7 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
@@ -22,6 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +52,16 @@ final class Statements {
     /** From the cluster's first period on. */
     private final List<Closed> periods = new ArrayList<>();
 
-    /** A closed period. It has totals and a file once its statement is written. */
+    /**
+     * A closed period. It has totals and a file once its statement is written.
+     *
+     * @param edition how often the shard had reopened periods before this close, so that no two statements share a name
+     */
     record Saved(
             Chain chain,
             @Nullable ClosedPeriod totals,
-            @Nullable FileRef file) {}
+            @Nullable FileRef file,
+            @Since(2) int edition) {}
 
     record Written(ClosedPeriod totals, Statement statement) {}
 
@@ -64,7 +72,17 @@ final class Statements {
      */
     private record Attempt(@Nullable Written written, Optional<String> fault, boolean isWrong) {}
 
-    private record Closed(Chain chain, CompletableFuture<Written> written) {}
+    private record Closed(Chain chain, int edition, CompletableFuture<Written> written) {
+        Saved save() {
+            return written.state() == Future.State.SUCCESS
+                    ? new Saved(
+                            chain,
+                            written.resultNow().totals(),
+                            written.resultNow().statement().file(),
+                            edition)
+                    : new Saved(chain, null, null, edition);
+        }
+    }
 
     Statements(ReplicaContext context, RunStore store, RunSet runSet, LedgerLimits limits) {
         maxHeldLines = limits.heldAds() / ADS_PER_LINE;
@@ -76,21 +94,37 @@ final class Statements {
 
     void restore(Saved saved) {
         if (saved.totals() == null || saved.file() == null) {
-            close(saved.chain());
+            close(saved.chain(), saved.edition());
         } else {
             Written written = new Written(saved.totals(), store.openStatement(saved.file()));
-            periods.add(new Closed(saved.chain(), CompletableFuture.completedFuture(written)));
+            periods.add(new Closed(saved.chain(), saved.edition(), CompletableFuture.completedFuture(written)));
         }
     }
 
     /** Starts the next period's statement. The run set must show all of its entries. */
-    void close(Chain chain) {
-        CompletableFuture<Written> previous =
-                periods.isEmpty() ? null : periods.getLast().written();
-        periods.add(new Closed(chain, steps.submit(() -> {
-            Written before = previous == null ? null : previous.resultNow();
-            return writeUntilRight(chain, before, FIRST_PAUSE_MS);
-        })));
+    void close(Chain chain, int edition) {
+        Closed previous = periods.isEmpty() ? null : periods.getLast();
+        Closed closed = new Closed(chain, edition, new CompletableFuture<>());
+        periods.add(closed);
+        steps.add(() -> writeUntilRight(closed, previous, FIRST_PAUSE_MS));
+    }
+
+    /** Forgets the closes from this period on, and gives their chains. Their files are deleted at the next start. */
+    List<Chain> dropFrom(int period) {
+        List<Closed> tail = periods.subList(period - context.spec().firstPeriod(), periods.size());
+        List<Closed> dropped = List.copyOf(tail);
+        tail.clear();
+        Refusal refusal = new Refusal(Refusal.Code.CONFLICT, context.shard() + " has opened the period again");
+        dropped.forEach(closed -> closed.written().completeExceptionally(refusal));
+        return dropped.stream().map(Closed::chain).toList();
+    }
+
+    /** Nothing if the period is not closed. */
+    Optional<Chain> chainOf(int period) {
+        int place = period - context.spec().firstPeriod();
+        return place >= 0 && place < periods.size()
+                ? Optional.of(periods.get(place).chain())
+                : Optional.empty();
     }
 
     CompletableFuture<Written> of(int period) {
@@ -108,19 +142,10 @@ final class Statements {
                 .toList();
     }
 
-    List<Saved> save(int closedThrough) {
-        List<Saved> saved = new ArrayList<>();
-        for (Closed closed : periods.subList(0, closedThrough - context.spec().firstPeriod() + 1)) {
-            Written written = closed.written().getNow(null);
-            saved.add(
-                    written == null
-                            ? new Saved(closed.chain(), null, null)
-                            : new Saved(
-                                    closed.chain(),
-                                    written.totals(),
-                                    written.statement().file()));
-        }
-        return saved;
+    /** The periods that are closed now, with the statements that are written when the supplier is called. */
+    Supplier<List<Saved>> capture() {
+        List<Closed> now = List.copyOf(periods);
+        return () -> now.stream().map(Closed::save).toList();
     }
 
     Stream<FileRef> filesThrough(int period) {
@@ -131,8 +156,14 @@ final class Statements {
     }
 
     /** A wrong statement is never shown, and stops nothing but the seal. */
-    private CompletableFuture<Written> writeUntilRight(Chain chain, @Nullable Written before, long pauseMs) {
-        return runSet.read(context.loop()::background, view -> write(view, chain, before))
+    private CompletableFuture<Done> writeUntilRight(Closed closed, @Nullable Closed previous, long pauseMs) {
+        if (closed.written().isCompletedExceptionally()) {
+            fault = null;
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        Chain chain = closed.chain();
+        Written before = previous == null ? null : previous.written().resultNow();
+        return runSet.read(context.loop()::background, view -> write(view, chain, closed.edition(), before))
                 .exceptionally(Statements::lacksAFile)
                 .thenCompose(attempt -> {
                     fault = attempt.fault()
@@ -140,7 +171,8 @@ final class Statements {
                                     + context.shard() + " is being written again, since " + why)
                             .orElse(null);
                     if (fault == null) {
-                        return CompletableFuture.completedFuture(Objects.requireNonNull(attempt.written()));
+                        closed.written().complete(Objects.requireNonNull(attempt.written()));
+                        return CompletableFuture.completedFuture(Done.DONE);
                     }
                     if (attempt.isWrong()) {
                         context.mended(Derived.STATEMENT, fault);
@@ -151,7 +183,7 @@ final class Statements {
                     CompletableFuture<Done> paused = new CompletableFuture<>();
                     context.loop().schedule(pauseMs, () -> paused.complete(Done.DONE));
                     return paused.thenCompose(
-                            _ -> writeUntilRight(chain, before, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
+                            _ -> writeUntilRight(closed, previous, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
                 });
     }
 
@@ -186,10 +218,11 @@ final class Statements {
         }
     }
 
-    private Attempt write(View view, Chain chain, @Nullable Written before) {
+    private Attempt write(View view, Chain chain, int edition, @Nullable Written before) {
         BillingCalendar calendar = context.spec().calendar();
         List<Run> runs = view.runs(run -> run.mayBill(chain.period()));
-        try (Statement.Writer writer = store.writeStatement(chain.period())) {
+        try (Statement.Writer writer =
+                store.writeStatement(BillingCalendar.name(chain.period()) + (edition == 0 ? "" : "-" + edition))) {
             ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();
             if (totals.entries() != chain.entries()) {
                 return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries()

@@ -31,7 +31,8 @@ public interface RunStore {
 
     Run openRun(FileRef file, RunSummary summary);
 
-    Statement.Writer writeStatement(int period);
+    /** The file's name begins with {@code name}. */
+    Statement.Writer writeStatement(String name);
 
     Statement openStatement(FileRef file);
 }

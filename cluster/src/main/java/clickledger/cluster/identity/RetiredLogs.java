@@ -1,0 +1,38 @@
+package clickledger.cluster.identity;
+
+import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.LogPayload;
+import clickledger.cluster.machine.Disk;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The logs of one shard that were set aside. Its calls wait for the disk. */
+public record RetiredLogs(Disk data, ShardId shard) {
+    /** The commands that can be read in them, and that a log with this last entry can't have. */
+    public List<LogPayload> commandsBeyond(long lastIndex, long lastTerm) throws IOException {
+        List<LogPayload> commands = new ArrayList<>();
+        for (int number : numbers()) {
+            commands.addAll(new LogFolder(data, path(number)).commandsBeyond(lastIndex, lastTerm));
+        }
+        return commands;
+    }
+
+    String folder() {
+        return shard + "/log.retired";
+    }
+
+    String path(int number) {
+        return folder() + "/" + number;
+    }
+
+    /** The oldest first. */
+    List<Integer> numbers() throws IOException {
+        return data.list(folder()).stream()
+                .filter(name -> name.matches("\\d{1,9}"))
+                .map(Integer::valueOf)
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,172 @@
+package clickledger.core.sealing;
+
+import static clickledger.core.replica.Futures.each;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.io.Format;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the shards still have the history that a seal rests on. A shard loses that only in a fork, or with most of its disks.
+ * Clicks that are then stored again would be billed twice, and a ledger shard could close no later period.
+ */
+final class SealBasis {
+    private static final long TIMEOUT_MS = 10_000;
+
+    /** Takes the newest seal out of the chain, if it has this hash. Its period is then sealed anew. */
+    @Format(value = "periods.withdraw", since = 2)
+    record Withdraw(String hash) {}
+
+    /** A shard's leader, or one of its replicas. */
+    private record Asked(
+            ReplicaContext context, ShardId shard, @Nullable Integer node) {
+        <R> CompletableFuture<R> call(Request<R> request) {
+            return node == null
+                    ? context.shards().callLeader(shard, request, TIMEOUT_MS)
+                    : context.shards().callReplica(node, shard, request, TIMEOUT_MS);
+        }
+    }
+
+    private final ControlContext control;
+    private final ReplicaContext context;
+    private final BillingCalendar calendar;
+
+    SealBasis(ControlContext control) {
+        this.control = control;
+        context = control.replica();
+        calendar = context.spec().calendar();
+    }
+
+    /** Fails unless every shard stands behind the newest seal, and withdraws it if one has lost its part. */
+    CompletableFuture<Done> requireKept(@Nullable Seal newest) {
+        if (newest == null
+                || context.formatVersion() < 2
+                || !newest.clusterId().equals(context.spec().clusterId())) {
+            return completedFuture(Done.DONE);
+        }
+        List<ShardId> shards = context.spec().allShards().stream()
+                .filter(shard -> !shard.equals(ShardId.CONTROL))
+                .toList();
+        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest)))
+                .thenCompose(kept -> kept.contains(false)
+                        ? withdraw(newest, shards.get(kept.indexOf(false)))
+                        : completedFuture(Done.DONE));
+    }
+
+    /** Fails if the recount is of another history. A node that kept running may hold its work on that. */
+    CompletableFuture<Done> requireCurrent(Recounter recounter, int period, Seal.ArchiveCut cut) {
+        if (context.formatVersion() < 2) {
+            return completedFuture(Done.DONE);
+        }
+        int node = recounter.node();
+        return confirmed(recounter.shard(), asked -> hasCut(asked, period, cut)).thenApply(current -> {
+            if (current) {
+                return Done.DONE;
+            }
+            Futures.mayBeRefused(context.shards().callNode(node, new Recounting.Forget(recounter.shard()), TIMEOUT_MS));
+            recounter.moveOn();
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "node " + node + " recounted other rows than the archive of " + recounter.shard() + " has");
+        });
+    }
+
+    private CompletableFuture<Done> withdraw(Seal seal, ShardId loser) {
+        String why = loser + " has lost the history in which " + BillingCalendar.name(seal.period()) + " was sealed";
+        return control.propose(new Withdraw(seal.hash())).thenApply(withdrawn -> {
+            if (withdrawn.equals(true)) {
+                context.mended(
+                        Derived.RECOUNT,
+                        why + ", so seal " + seal.hash() + " is withdrawn and made anew. Check that day's invoices");
+            }
+            throw new Refusal(Refusal.Code.CONFLICT, why);
+        });
+    }
+
+    /** The leader's yes will do. A no must not rest on one replica. */
+    private CompletableFuture<Boolean> confirmed(ShardId shard, Function<Asked, CompletableFuture<Boolean>> question) {
+        return question.apply(new Asked(context, shard, null)).thenCompose(yes -> {
+            if (yes) {
+                return completedFuture(true);
+            }
+            int needed = Math.min(2, context.voters().size());
+            return each(
+                            context.shards().servingNodes(shard).stream()
+                                    .sorted()
+                                    .toList(),
+                            node -> question.apply(new Asked(context, shard, node))
+                                    .handle((answer, _) -> Optional.ofNullable(answer)))
+                    .thenApply(answers -> {
+                        for (boolean answer : List.of(false, true)) {
+                            if (Collections.frequency(answers, Optional.of(answer)) >= needed) {
+                                return answer;
+                            }
+                        }
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT, "no two replicas of " + shard + " agree on its history");
+                    });
+        });
+    }
+
+    private CompletableFuture<Boolean> keeps(Asked asked, Seal seal) {
+        return asked.shard().kind() == ShardId.Kind.LEDGER
+                ? asked.call(new Sealing.AskClosed(seal.period(), asked.node() == null))
+                        .thenApply(Sealing.IsClosed::closed)
+                : hasCut(asked, seal.period(), seal.archives().get(asked.shard().index()));
+    }
+
+    /** Whether the archive has as many rows before the period's cut, and the same ones in the period. */
+    private CompletableFuture<Boolean> hasCut(Asked asked, int period, Seal.ArchiveCut cut) {
+        Long from = cut.rowsDigestFrom();
+        if (from == null) {
+            return completedFuture(true);
+        }
+        return lastSegments(asked, calendar.startMs(period - 1), calendar.cutMs(period))
+                .thenApply(segments -> {
+                    long end = segments.isEmpty() ? 0 : segments.getLast().endPosition();
+                    long digest = 0;
+                    for (ArchivedSegment segment : segments) {
+                        RowsDigest rows = segment.digest();
+                        if (segment.firstPosition() >= from) {
+                            if (rows == null) {
+                                return end == cut.cutPosition();
+                            }
+                            digest += rows.attempts() + rows.verdicts();
+                        }
+                    }
+                    return end == cut.cutPosition() && Objects.equals(digest, cut.rowsDigest());
+                });
+    }
+
+    /** The segments of a range. It begins earlier if it would be empty otherwise. */
+    private CompletableFuture<List<ArchivedSegment>> lastSegments(Asked asked, long fromMs, long cutMs) {
+        return new ReadManifest(fromMs, cutMs).allPages(asked::call).thenCompose((ArchiveManifest manifest) -> {
+            if (manifest.archivedThroughMs() < cutMs) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, asked.shard() + " is not archived up to the cut");
+            }
+            return manifest.segments().isEmpty() && fromMs > context.spec().createdAtMs()
+                    ? lastSegments(asked, fromMs - (cutMs - fromMs), cutMs)
+                    : completedFuture(manifest.segments());
+        });
+    }
+}

@@ -1,0 +1,229 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Some shards lose the history in which days were sealed, and the others keep it. */
+class LostSealTest {
+    /** One for each mix of the four shards, but for that in which none loses. */
+    private static final int MIXES = 15;
+
+    private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 2 * MIXES);
+
+    @Test
+    void whenTheOtherHistoryIsGone() {
+        run(false);
+    }
+
+    @Test
+    void inAFork() {
+        run(true);
+    }
+
+    /** The ledger has had more of the click shard's batches than that has now made. */
+    @Test
+    void theLedgerFollowsAClickShardThatLostTenMinutes() throws IOException {
+        Story story = new Story(0, List.of(ShardId.click(0)), false);
+        story.lose(() -> story.scheduler.runFor(600_000));
+        story.time.advanceTo(story.time.nowMs() + 1000);
+        story.scheduler.runFor(20_000);
+
+        assertThat(story.inspector
+                        .ask(ShardId.ledger(0), new CountReads.ReadStatus())
+                        .watermarkMs())
+                .isEqualTo(story.time.nowMs());
+    }
+
+    private static void run(boolean fork) {
+        List<ShardId> shards = Setup.small(16, false, 0).spec().allShards();
+        Runs.all(LongStream.range(0, SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
+            List<ShardId> losers = IntStream.range(0, shards.size())
+                    .filter(bit -> ((seed % MIXES + 1) >> bit & 1) == 1)
+                    .mapToObj(shards::get)
+                    .toList();
+            try {
+                new Story(seed, losers, fork).run();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return seed;
+        });
+    }
+
+    private static final class Story {
+        final Scheduler scheduler;
+        final World world;
+        final Timekeeper time;
+        final Inspector inspector;
+        final Writers writers;
+        final BillingCalendar calendar;
+        final ArchiveRows archive = new ArchiveRows();
+        final List<Attempt> clicks = new ArrayList<>();
+        final List<ShardId> losers;
+        final boolean fork;
+
+        Story(long seed, List<ShardId> losers, boolean fork) {
+            this.losers = losers;
+            this.fork = fork;
+            scheduler = new Scheduler(seed);
+            Setup setup = Setup.small(scheduler.chance(0.5) ? 4 : 1024, false, 0);
+            world = new World(scheduler, setup.spec(), 3, Product.compared(setup.replicas()));
+            world.serveNodeRequests(new ModelRecount(world, archive));
+            time = new Timekeeper(world);
+            writers = new Writers(world);
+            inspector = new Inspector(world);
+            calendar = world.spec().calendar();
+            // There are two histories for a while. The audit shows that one is left.
+            scheduler.demandOnly(EnumSet.complementOf(
+                    EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
+        }
+
+        void run() throws IOException {
+            int first = world.spec().firstPeriod();
+            int lastLost = first + scheduler.random().nextInt(2);
+            lose(() -> {
+                for (int period = first; period <= lastLost; period++) {
+                    // So late in its day, a click is not too old after the cut.
+                    time.advanceTo(calendar.startMs(period + 1) - 1000);
+                    scheduler.runFor(1000);
+                    if (period == lastLost) {
+                        write();
+                    }
+                    seal(period);
+                }
+                if (scheduler.chance(0.5)) {
+                    world.spec().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
+                }
+            });
+            // The last moves of the manual clock may have been lost too.
+            time.advanceTo(time.nowMs() + 1);
+            scheduler.runFor(2000);
+            if (!fork) {
+                send(List.copyOf(clicks.subList(20, clicks.size())));
+            }
+            write();
+            await(() -> world.nodes().stream()
+                    .allMatch(node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()));
+            world.groups().forEach(Group::forgetApplied);
+            // A read that is under way would be held to the lost history.
+            scheduler.runFor(1000);
+            scheduler.demandOnly(EnumSet.complementOf(EnumSet.of(Invariant.ONE_HISTORY)));
+            seal(lastLost + 1);
+            world.nodes().forEach(Node::crash);
+            world.nodes().forEach(Node::start);
+            seal(lastLost + 2);
+            audit(lastLost + 2);
+        }
+
+        /** The losers go on from a node that has only the first clicks. */
+        void lose(Runnable losing) throws IOException {
+            Node witness = world.node(1);
+            Node forgetful = world.node(2);
+            Node behind = world.node(3);
+            awaitReady(world.nodes());
+            write();
+            scheduler.runFor(2000);
+            world.network().isolate(behind);
+            SimulatedDisk oldData = forgetful.dataDisk().copy();
+            SimulatedDisk oldConfig = forgetful.configDisk().copy();
+            SimulatedDisk earlyMarks = witness.configDisk().copy();
+            losing.run();
+            scheduler.runFor(2000);
+            SimulatedDisk data = forgetful.dataDisk().copy();
+            for (ShardId shard : losers) {
+                for (String path : data.paths(shard + "/.*")) {
+                    data.delete(path);
+                }
+                for (String path : oldData.paths(shard + "/.*")) {
+                    data.replace(path, oldData.peek(path));
+                }
+            }
+            world.network().heal();
+            world.network().isolate(witness);
+            if (!fork) {
+                witness.mount(witness.newDisk(), earlyMarks);
+            }
+            assertThat(forgetful.promises().putBackMachine(data, oldConfig, false))
+                    .isTrue();
+            forgetful.expectDamage();
+            forgetful.start();
+            awaitReady(List.of(forgetful, behind));
+            scheduler.runFor(5000);
+            witness.start();
+            world.network().heal();
+            scheduler.runFor(10_000);
+            awaitReady(world.nodes());
+        }
+
+        void audit(int lastPeriod) {
+            Truth truth = new ArchiveAudit(inspector, archive, writers)
+                    .truths(calendar.cutMs(lastPeriod))
+                    .getFirst();
+            SealAudit audit = new SealAudit(inspector, List.of(truth));
+            long billed = 0;
+            for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+                Seal seal =
+                        inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal();
+                audit.check(seal);
+                billed += seal.clicks();
+                for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
+                    Seal.LedgerClose sealed = seal.ledgers().get(ledger.index());
+                    Sealing.HashedPeriod held =
+                            inspector.ask(ledger, new Sealing.HashPeriod(period, sealed.firstInvoiceNumber()));
+                    assertThat(List.of(held.closed().chainHead(), held.invoicesRoot(), held.evidenceHash()))
+                            .containsExactly(sealed.chainHead(), sealed.invoicesRoot(), sealed.evidenceHash());
+                }
+            }
+            assertThat(billed).as("the clicks that are billed").isEqualTo(clicks.size());
+        }
+
+        void write() {
+            List<Attempt> some = IntStream.range(clicks.size(), clicks.size() + 20)
+                    .mapToObj(id -> new Attempt("c" + id, 1 + id % 7, 1, time.nowMs(), 1000, null))
+                    .toList();
+            clicks.addAll(some);
+            send(some);
+        }
+
+        void send(List<Attempt> some) {
+            writers.sendAttempts(some);
+            await(writers::allAnswered);
+        }
+
+        void seal(int period) {
+            time.advanceTo(calendar.cutMs(period));
+            inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
+        }
+
+        void awaitReady(List<Node> nodes) {
+            await(() -> nodes.stream().allMatch(Node::ready));
+        }
+
+        void await(BooleanSupplier condition) {
+            assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS)).isTrue();
+        }
+    }
+}
