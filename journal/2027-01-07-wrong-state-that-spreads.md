@@ -18,10 +18,14 @@ A replica that is outvoted on something newer only replays. Where two differ and
 
 Ledger merges and statements have checks of their own, so they need no second replica before they are stored. Merged verdict runs had none, and are now made twice.
 
-**Cost.** A merge of verdict runs takes twice the CPU. Each checkpoint takes a few small messages, and is stored a round trip later. A replica that runs alone keeps up to 10 minutes more log, and replays that after a crash. A sound replica replays once when its only peer errs.
+**Cost.** A merge of verdict runs takes twice the CPU. Each checkpoint takes a few small messages, and is stored a round trip later. A replica that serves alone keeps all the log of that time, up to `disk.reserve`, and replays that after a crash. A sound replica replays once when its only peer errs.
 No format changes, and a node of the release before answers the same questions.
 
-**What is left.** A replica that has run alone for 10 minutes, or for 20 s while a backup, a copy or a full disk waits, stores its checkpoint unconfirmed. Never storing it would fill the disk and stop catch-up.
+**A replica that runs alone.** At first a checkpoint was stored unconfirmed after 10 minutes in any case, and a copy then spread its wrong value. That patience now runs only while a majority of the replicas serve, and not while the node is paused.
+It is still needed then, since the others may have started past the checkpoint's entry.
+
+**What is left.** A replica that serves alone stores its checkpoint unconfirmed after 20 s if a backup, a copy or a full disk waits. No second replica has that state, so to refuse would leave the shard's last copy with no backup and no successor.
+The replica could replay its log and so make the state twice, but the shard would serve nothing meanwhile. That was not tried.
 
 **Wrong guesses.** A wanted checkpoint first waited only 3 s, and one run in 3,600 copied a wrong one during a short cut. In another, the next checkpoint made a wrong claim anew before anybody had objected, and the wrong checkpoint passed; such a one is now skipped.
 At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.
@@ -32,5 +36,5 @@ and asks there too that the mend is told, unless the replica started again first
 **Runs.** With the first form of the fix, 3 of the 3,600 runs failed under the stricter audit, and in none did a day stay unsealed. Two are the wrong guesses above. In the third the simulation waited for a damaged file to regain the bytes of a rejected one.
 The 3,600 were not run again after those three changes.
 
-**The open part's test.** `SpreadingStateTest.soIsOneWhoseReplicaRanAloneUntilItStoredItsCheckpoint` is expected to fail: after 610 s alone, no replica notices the wrong entry. After 10 s alone it is mended.
+**Tests of a replica that runs alone.** `soIsOneWhoseReplicaRanAloneForLong` and `soIsOneWhoseReplicaServedForLongBesideOneThatOnlyVoted` failed before, with no mend after 610 s. `soIsOneWhoseReplicaWasAskedForABackupMeanwhile` is expected to fail.
 The other replica must go just as the checkpoint is saved. If it goes earlier, no checkpoint holds the value, and a replay removes it.

@@ -16,12 +16,15 @@ import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +38,11 @@ class SpreadingStateTest {
     /** The needy node finds its own checkpoints of these shards unusable, once each, and so copies another's. */
     private final Set<ShardId> unusable = new HashSet<>();
 
+    /** While this is set, the needy node votes in the shard with the wrong value, but can't open its replica. */
+    private boolean opensNothing;
+
+    private ShardId wrongShard;
+
     @Test
     void aWrongEntryIsMendedThoughItWasCopiedWhileTheSoundReplicaWasAway() {
         assertMended(true);
@@ -46,17 +54,39 @@ class SpreadingStateTest {
     }
 
     @Test
+    void soIsOneWhoseReplicaRanAloneForLong() {
+        assertMendedAfterRunningAlone(world -> world.scheduler().runFor(610_000));
+    }
+
+    @Test
+    void soIsOneWhoseReplicaServedForLongBesideOneThatOnlyVoted() {
+        assertMendedAfterRunningAlone(world -> serveBesideAVoter(world, 610_000, () -> {}));
+    }
+
+    @Test
     @KnownIssue(failsWith = "the mends of the replica that ran alone")
-    void soIsOneWhoseReplicaRanAloneUntilItStoredItsCheckpoint() {
-        assertMendedAfterRunningAlone(610_000);
+    void soIsOneWhoseReplicaWasAskedForABackupMeanwhile() {
+        assertMendedAfterRunningAlone(world -> serveBesideAVoter(world, 30_000, () -> {
+            var _ = world.outside().callLeader(wrongShard, new SaveCheckpoint(), 5000);
+        }));
     }
 
     @Test
     void soIsOneWhoseReplicaRanAloneOnlyBriefly() {
-        assertMendedAfterRunningAlone(10_000);
+        assertMendedAfterRunningAlone(world -> world.scheduler().runFor(10_000));
     }
 
-    private void assertMendedAfterRunningAlone(long aloneMs) {
+    private void serveBesideAVoter(World world, long durationMs, Runnable meanwhile) {
+        opensNothing = true;
+        world.node(NEEDY).start();
+        world.scheduler().runFor(15_000);
+        meanwhile.run();
+        world.scheduler().runFor(durationMs);
+        world.node(NEEDY).crash();
+        opensNothing = false;
+    }
+
+    private void assertMendedAfterRunningAlone(Consumer<World> alone) {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
         Set<Map.Entry<Integer, ShardId>> savers = new HashSet<>();
         Schedule schedule = new Schedule(
@@ -85,6 +115,7 @@ class SpreadingStateTest {
         }
         assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
         ShardId shard = trigger.victim().shard();
+        wrongShard = shard;
         savers.clear();
         var _ = world.outside().callLeader(shard, new SaveCheckpoint(), 5000);
         assertThat(world.scheduler()
@@ -96,7 +127,7 @@ class SpreadingStateTest {
                 .isTrue();
 
         soundBeside(trigger, world).crash();
-        world.scheduler().runFor(aloneMs);
+        alone.accept(world);
         unusable.add(shard);
         world.node(NEEDY).start();
         world.scheduler().runFor(30_000);
@@ -247,6 +278,13 @@ class SpreadingStateTest {
 
     private Replica.Factory needing(Replica.Factory real) {
         return Interposer.around(Replica.Factory.class, real, (method, arguments, call) -> {
+            if (opensNothing
+                    && method.equals("open")
+                    && arguments[0] instanceof ReplicaContext context
+                    && context.node() == NEEDY
+                    && context.shard().equals(wrongShard)) {
+                throw new UncheckedIOException(new IOException("planted"));
+            }
             if (method.equals("open")
                     && arguments[0] instanceof ReplicaContext context
                     && arguments[1] instanceof Checkpoint own

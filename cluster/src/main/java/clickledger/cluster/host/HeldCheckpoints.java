@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class HeldCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(HeldCheckpoints.class);
 
-    /** A replica that runs alone must not let its log and its next start grow without end. */
+    /** Of time in which a majority serves. The others may have started past the entry, and the log must not grow without end. */
     private static final long PATIENCE_MS = 600_000;
 
     /** While a backup, a copy or a full disk waits. It outlasts a restart of the other replica, or a short cut. */
@@ -25,7 +25,10 @@ final class HeldCheckpoints {
 
     private static final int MAX_HELD = 16;
 
-    private record Held(StoredCheckpoint checkpoint, List<Claim> claims, long sinceMs) {}
+    /** A longer time between two looks was a pause of this node, in which it could ask nobody. */
+    private static final long LONGEST_STEP_MS = 10_000;
+
+    private record Held(StoredCheckpoint checkpoint, List<Claim> claims, long sinceMs, long sinceInCompanyMs) {}
 
     private final ReplicaRun run;
     private final HostServices services;
@@ -37,10 +40,16 @@ final class HeldCheckpoints {
     private CompletableFuture<Done> storing = Steps.done();
     private long wantedIndex = -1;
 
+    /** A clock that stands while too few replicas serve to confirm anything. */
+    private long inCompanyMs;
+
+    private long lookedMs;
+
     HeldCheckpoints(ReplicaRun run, HostServices services, HeldFiles files) {
         this.run = run;
         this.services = services;
         this.files = files;
+        lookedMs = services.nowMs();
     }
 
     /** It waits for no other replica, but for the disk if a checkpoint is due, and fails if that can't be stored. */
@@ -49,7 +58,7 @@ final class HeldCheckpoints {
             // The oldest tells how long the wait has lasted.
             run.witness.withdrawState(held.remove(1).claims());
         }
-        held.add(new Held(checkpoint, claims, services.nowMs()));
+        held.add(new Held(checkpoint, claims, services.nowMs(), inCompanyMs));
         holdFiles();
         run.witness.attest(claims);
         run.witness.hurry();
@@ -68,7 +77,11 @@ final class HeldCheckpoints {
         return held.stream().anyMatch(this::isOverdue);
     }
 
+    /** Call it every few seconds. */
     void storeIfDue() {
+        long nowMs = services.nowMs();
+        inCompanyMs += run.witness.majorityServes() ? Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
+        lookedMs = nowMs;
         if (storing.isDone()) {
             storing = storeNewestDue();
             Futures.whenDone(storing, (_, failure) -> {
@@ -96,8 +109,9 @@ final class HeldCheckpoints {
 
     private boolean isOverdue(Held one) {
         boolean wanted = wantedIndex >= 0 && one.checkpoint().index() >= wantedIndex;
-        return services.nowMs() - one.sinceMs()
-                >= (wanted || services.space().isLow() ? SHORT_PATIENCE_MS : PATIENCE_MS);
+        return wanted || services.space().isLow()
+                ? services.nowMs() - one.sinceMs() >= SHORT_PATIENCE_MS
+                : inCompanyMs - one.sinceInCompanyMs() >= PATIENCE_MS;
     }
 
     private CompletableFuture<Done> store(Held due) {

@@ -126,6 +126,15 @@ final class Witness {
                 || claims.stream().noneMatch(claim -> claim.isOfState() && unconfirmed.containsKey(claim));
     }
 
+    /** Whether enough replicas serve to confirm a claim. */
+    boolean majorityServes() {
+        List<Integer> voters = run.member.status().voterNodes();
+        long others = services.shards().servingNodes(run.shard).stream()
+                .filter(node -> node != services.self() && voters.contains(node))
+                .count();
+        return 1 + others >= majority();
+    }
+
     /** Whether this run has since made one of them otherwise. Only the later one is compared. */
     boolean hasRevoked(List<Claim> claims) {
         return claims.stream().anyMatch(claim -> !claim.equals(made.getOrDefault(claim.name(), claim)));
