@@ -30,6 +30,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -129,6 +130,20 @@ class LedgerReplicaTest {
                         tuple(Reason.FRAUD, 1L),
                         tuple(Reason.FRAUD, 0L),
                         tuple(Reason.REINSTATED, 1L));
+    }
+
+    /** Such a file may be lost on all replicas, or lie on a cold disk that hangs. */
+    @Test
+    void aVoidIsPublishedWithoutTheFileThatHasItsClick() {
+        send(NOON_MS + 1, CLICK);
+        shard.call(new SaveCheckpoint());
+        shard.loop().run(0);
+        shard.restart();
+        assertThat(shard.files().list()).isNotEmpty().allSatisfy(shard.files()::delete);
+
+        send(NOON_MS + 2, CLICK.as(DeltaRows.VOID, DAY));
+
+        assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 2);
     }
 
     @Test

@@ -1,0 +1,162 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.ledger.CountReads.ReadStatus;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.EntryReads.ReadEntries;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.replica.ShardId;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.Shards;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.World;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.testkit.KnownIssue;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** What readers are shown between one wrong value in a leader's memory and its mend. No other fault happens. */
+class BelievedLeaderTest {
+    private static final Setup SETUP = Setup.small(16, false, 200);
+    private static final long NOW_MS = SETUP.spec().createdAtMs();
+    private static final ShardId CLICKS = ShardId.click(0);
+    private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
+
+    private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
+    private World world;
+    private Inspector inspector;
+    private boolean wrong;
+
+    @Test
+    @KnownIssue(failsWith = "the clicks shown for one id")
+    void aDuplicateThatTheLeaderMissesIsNotShown() {
+        start(deciding(WrongDecision.MISSED_DUPLICATE));
+        click();
+        wrong = true;
+        click();
+
+        assertThat(entries().getLast().total().clicks())
+                .as("the clicks shown for one id")
+                .isOne();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the totals of a click that is voided twice")
+    void aVoidThatTheLeaderForgetsTakesNoTotalBelowZero() {
+        start(deciding(WrongDecision.VERDICT_IS_NOT_KEPT));
+        click();
+        wrong = true;
+        voidIt("first");
+        wrong = false;
+        voidIt("second");
+
+        assertThat(entries())
+                .as("the totals of a click that is voided twice")
+                .allMatch(entry -> entry.total().clicks() >= 0);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the entries that were read before the mend")
+    void anEntryThatAWrongLedgerLeaderHasShownStays() {
+        start(real -> WrongValue.LEDGER_ENTRY.in(real, trigger));
+        trigger.arm(world);
+        inspector.ask(CLICKS, attempt());
+        List<LedgerEntry> shown = inspector
+                .await(LEDGER, readEntries(), read -> !read.entries().isEmpty())
+                .entries();
+        world.scheduler().runFor(30_000);
+
+        assertThat(shown).as("the entries that were read before the mend").isEqualTo(entries());
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the watermark after a batch with a wrong time")
+    void aWrongTimeInABatchDoesNotMoveTheWatermark() {
+        start(real -> (context, checkpoint) -> real.open(withLateBatch(context), checkpoint));
+        wrong = true;
+        click();
+
+        assertThat(inspector.ask(LEDGER, new ReadStatus()).watermarkMs())
+                .as("the watermark after a batch with a wrong time")
+                .isLessThanOrEqualTo(NOW_MS);
+    }
+
+    private void start(UnaryOperator<Replica.Factory> tamper) {
+        world = new Schedule(0, SETUP, tamper).world();
+        inspector = new Inspector(world);
+        world.nodes().forEach(Node::noteWrongState);
+        inspector.ask(CLICKS, new ReadClickStatus());
+        world.scheduler().runFor(60_000);
+    }
+
+    private UnaryOperator<Replica.Factory> deciding(WrongDecision fault) {
+        return real -> (context, checkpoint) -> (context.shard().equals(CLICKS)
+                        ? fault.in(Product.clicks(context.node(), new ParquetArchive()), _ -> isWrong(context))
+                        : real)
+                .open(context, checkpoint);
+    }
+
+    private ReplicaContext withLateBatch(ReplicaContext context) {
+        return Interposer.wrap(
+                ReplicaContext.class,
+                context,
+                "shards",
+                (_, shards) -> Interposer.around(Shards.class, (Shards) shards.apply(null), (method, arguments, call) -> {
+                    if (method.equals("callLeader")
+                            && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)
+                            && isWrong(context)) {
+                        arguments[1] = new DeliverBatches(
+                                source,
+                                batches.stream().map(BelievedLeaderTest::later).toList());
+                    }
+                    return call.get();
+                }));
+    }
+
+    private static DeltaBatch later(DeltaBatch batch) {
+        long wrongMs = batch.throughMs() + (batch.rows().length > 0 ? 1 << 20 : 0);
+        return new DeltaBatch(batch.number(), wrongMs, batch.endPosition(), batch.rows(), batch.turns());
+    }
+
+    private boolean isWrong(ReplicaContext context) {
+        return wrong && world.group(context.shard()).on(context.node()).believesItLeads();
+    }
+
+    private void click() {
+        store(attempt());
+    }
+
+    private void voidIt(String verdictId) {
+        store(new StoreVerdicts(List.of(new Verdict(verdictId, "c", Verdict.Action.VOID, null, NOW_MS, "test"))));
+    }
+
+    private void store(Request<?> request) {
+        inspector.ask(CLICKS, request);
+        world.scheduler().runFor(5000);
+    }
+
+    private static StoreAttempts attempt() {
+        return new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, NOW_MS, 250_000, null))), 1);
+    }
+
+    private List<LedgerEntry> entries() {
+        return inspector.ask(LEDGER, readEntries()).entries();
+    }
+
+    private static ReadEntries readEntries() {
+        return new ReadEntries(1, null, TimeRange.ALL, null, Readers.EVERYTHING);
+    }
+}
