@@ -27,6 +27,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
@@ -142,6 +143,10 @@ class WrongDecisionTest {
                 @Override
                 public Checkpoint restore(
                         ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                    if (lost.stream().anyMatch(file -> file.name().startsWith("histories-"))) {
+                        // A rebuilt run lacks the fault, which is then no longer alike on all replicas.
+                        world.nodes().forEach(Node::noteWrongDecisions);
+                    }
                     return real.restore(spec, files, checkpoint, lost);
                 }
             };

@@ -11,15 +11,20 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
 
 /**
  * Compares what a replica's verdict histories say of one period with the recount. If they differ, it looks for the wrong ones, first
- * quickly and then thoroughly.
+ * quickly and then thoroughly. Verdicts of which the recount's digest can't tell are always judged again.
  */
 final class VerdictCheck {
     private static final int SUSPECTS_A_BATCH = 10_000;
+
+    /** A search for thousands of unknown ids takes minutes, and dashboards wait for the same threads. */
+    private static final int UNSEEN_A_STEP = 100;
 
     private final Mendable shard;
     private final Billed billed;
@@ -48,7 +53,7 @@ final class VerdictCheck {
      */
     CompletableFuture<Boolean> run(long recounted, boolean clicksChanged) {
         return (clicksChanged ? completedFuture(false) : agrees(recounted))
-                .thenCompose(agrees -> agrees ? completedFuture(true) : mend(Rejudging::suspects, recounted))
+                .thenCompose(agrees -> agrees ? mendUnseen() : mend(Rejudging::suspects, recounted))
                 .thenCompose(agrees ->
                         agrees || !digest.isWhole() ? completedFuture(true) : mend((_, rows) -> idsOf(rows), recounted))
                 .thenApply(agrees -> agrees || !mender.judgedAll());
@@ -64,21 +69,44 @@ final class VerdictCheck {
                 .thenApply(_ -> digest.sum() == recounted && digest.isSound());
     }
 
+    /** The digest agrees, and such a mend changes none of its terms. */
+    private CompletableFuture<Boolean> mendUnseen() {
+        Set<String> suspects = new LinkedHashSet<>();
+        return pages.each(
+                        firstPosition,
+                        cutPosition,
+                        (_, rows) -> steps.inTurn(
+                                rows.stream()
+                                        .filter(row -> row.stampMs() >= billed.startMs())
+                                        .gather(Gatherers.windowFixed(UNSEEN_A_STEP))
+                                        .toList(),
+                                some -> {
+                                    Rejudging moment = shard.rejudging();
+                                    return collect(() -> moment.unseenSuspects(some), suspects);
+                                }))
+                .thenCompose(_ -> mender.mend(List.copyOf(suspects)))
+                .thenApply(_ -> true);
+    }
+
     private CompletableFuture<Boolean> mend(
             BiFunction<Rejudging, List<VerdictRow>, Collection<String>> suspectsAmong, long recounted) {
         Set<String> suspects = new LinkedHashSet<>();
         return pages.each(
                         firstPosition,
                         shard.rejudging().now().position(),
-                        (moment, rows) -> steps.read(() -> suspectsAmong.apply(moment, rows))
-                                .thenCompose(found -> {
-                                    suspects.addAll(found);
-                                    return suspects.size() < SUSPECTS_A_BATCH
-                                            ? completedFuture(null)
-                                            : mender.mend(List.copyOf(suspects)).thenRun(suspects::clear);
-                                }))
+                        (moment, rows) -> collect(() -> suspectsAmong.apply(moment, rows), suspects))
                 .thenCompose(_ -> mender.mend(List.copyOf(suspects)))
                 .thenCompose(_ -> agrees(recounted));
+    }
+
+    /** Adds to the suspects, and mends them once they fill a batch. */
+    private CompletableFuture<?> collect(Callable<Collection<String>> search, Set<String> suspects) {
+        return steps.read(search).thenCompose(found -> {
+            suspects.addAll(found);
+            return suspects.size() < SUSPECTS_A_BATCH
+                    ? completedFuture(null)
+                    : mender.mend(List.copyOf(suspects)).thenRun(suspects::clear);
+        });
     }
 
     private static List<String> idsOf(List<VerdictRow> rows) {

@@ -6,6 +6,8 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -70,6 +72,27 @@ public final class Rejudging {
         quick.differing().forEach(wrong -> suspects.add(wrong.history().clickId()));
         suspects.addAll(quick.unknown());
         return suspects;
+    }
+
+    /**
+     * The {@link #suspects} among the ids whose verdicts can be wrong with no trace in the recount's digest. The terms of a void
+     * and its retraction cancel, and none tells why a void with a time took no click at once.
+     */
+    public List<String> unseenSuspects(List<VerdictRow> verdicts) {
+        List<VerdictRow> unseen = verdicts.stream()
+                .filter(row -> row.verdict().action() == Verdict.Action.RETRACT
+                        || (row.verdict().eventTimeMs() != null && !wasAccepted(row)))
+                .toList();
+        return judge(unseen).differing().stream()
+                .map(Draft::history)
+                .filter(Rejudged::showsFault)
+                .map(Rejudged::clickId)
+                .toList();
+    }
+
+    private boolean wasAccepted(VerdictRow row) {
+        return stored(row.verdict().clickId()).told.stream()
+                .anyMatch(told -> told.stored().position() == row.position() && told.status() == ItemStatus.ACCEPTED);
     }
 
     /** Judges the verdicts' ids by these verdicts, and by those that their histories tell. */

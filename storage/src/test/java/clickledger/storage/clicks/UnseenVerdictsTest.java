@@ -1,0 +1,97 @@
+package clickledger.storage.clicks;
+
+import static clickledger.testkit.CountingModel.DAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
+import clickledger.core.explain.ReadStory;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.model.Verdict.Action;
+import clickledger.storage.ids.SegmentedIdIndex;
+import java.lang.reflect.Proxy;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+/** A wrong lookup is mended after the seal also where it changes neither of the recount's digests. */
+class UnseenVerdictsTest {
+    private static final long START_MS = LoneShard.START_MS;
+
+    private final LoneShard shard = new LoneShard(
+            LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 50),
+            ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+            wrongAtTimes(SegmentedIdIndex.factory(64 << 20, 8 << 20)));
+    private final SealedShard sealed = new SealedShard(shard);
+    private boolean missesClicks;
+
+    @Test
+    void aVoidThatMissedItsClickAndWasRetractedIsToldAsItShouldHaveGone() {
+        sealed.store(new Attempt("c", 17, 1, START_MS, 250_000, null));
+        missesClicks = true;
+        assertThat(sealed.store(verdict(Action.VOID, null))).isEqualTo(ItemStatus.PENDING);
+        missesClicks = false;
+        sealed.store(verdict(Action.RETRACT, null));
+        sealed.advanceTo(START_MS + DAY_MS);
+
+        sealed.check();
+
+        assertThat(shard.call(new ChangeReads.ReadChanges("c", START_MS)).changes())
+                .extracting(Change::kind)
+                .containsExactly(Change.Kind.ON_TIME, Change.Kind.VOID, Change.Kind.REINSTATE);
+        assertThat(shard.mends()).hasSize(1);
+    }
+
+    @Test
+    void aVoidThatWaitsInVainIsToldAsTheTieThatItWas() {
+        long secondMs = START_MS + DAY_MS * 3 / 2;
+        sealed.store(new Attempt("c", 17, 1, START_MS, 250_000, null));
+        sealed.advanceTo(secondMs);
+        sealed.store(new Attempt("c", 17, 1, secondMs, 250_000, null));
+        missesClicks = true;
+        assertThat(sealed.store(verdict(Action.VOID, (START_MS + secondMs) / 2)))
+                .isEqualTo(ItemStatus.PENDING);
+        missesClicks = false;
+        sealed.advanceTo(secondMs + 2 * DAY_MS);
+
+        sealed.check();
+
+        assertThat(shard.call(new ReadStory("c", secondMs)).verdicts())
+                .extracting(AnsweredVerdict::status)
+                .containsExactly(ItemStatus.AMBIGUOUS);
+    }
+
+    private static Verdict verdict(Action action, Long eventTimeMs) {
+        return new Verdict("v", "c", action, null, eventTimeMs, "analyst");
+    }
+
+    private IdIndex.Factory wrongAtTimes(IdIndex.Factory real) {
+        return changing(IdIndex.Factory.class, real, (_, opened) -> opened instanceof IdIndex index
+                ? changing(IdIndex.class, index, (_, result) -> missesClicks ? blind(result) : result)
+                : opened);
+    }
+
+    private static Object blind(Object result) {
+        return switch (result) {
+            case IdIndex.Lookup lookup ->
+                changing(IdIndex.Lookup.class, lookup, (method, found) -> method.equals("clickOf") ? null : found);
+            case IdHistory _ -> Proxy.newProxyInstance(
+                    IdHistory.class.getClassLoader(), new Class<?>[] {IdHistory.class}, (_, _, _) -> null);
+            case null, default -> result;
+        };
+    }
+
+    /** The change gets each method's name and result. */
+    private static <T> T changing(Class<T> type, T real, BiFunction<String, Object, Object> change) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) -> change.apply(method.getName(), method.invoke(real, arguments))));
+    }
+}
