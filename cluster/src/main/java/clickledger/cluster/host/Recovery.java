@@ -317,7 +317,9 @@ final class Recovery {
                                             new IOException("no replica in reach has a checkpoint that it can use")));
                         }
                         // A lost file explains the failures, and has cures of its own.
-                        return ownIsBroken ? run(false) : copyOr(own == null ? -1 : own.index() + 1, () -> run(false));
+                        return ownIsBroken
+                                ? run(false)
+                                : copyOr(trust.curedFrom(own == null ? -1 : own.index()), () -> run(false));
                     });
         }
 

@@ -8,6 +8,7 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,6 +50,9 @@ final class Trust {
     private @Nullable Throwable lastFailure;
     private boolean failureIsUntold;
 
+    /** The index of its checkpoint when this row of failures first had it look for another. */
+    private OptionalLong doubtedIndex = OptionalLong.empty();
+
     Trust(HostServices services, ShardFolder folder) {
         this.services = services;
         this.folder = folder;
@@ -60,6 +64,15 @@ final class Trust {
             return Level.NONE;
         }
         return failuresInARow < FAILURES_BEFORE_DOUBT ? Level.FULL : Level.DOUBTED;
+    }
+
+    /**
+     * The least index of a checkpoint that a doubted replica copies. It stays where the doubt began: between its failures the
+     * replica stores each newer one too, and so would never find another's ahead of its own.
+     */
+    long curedFrom(long ownIndex) {
+        doubtedIndex = OptionalLong.of(doubtedIndex.orElse(ownIndex));
+        return doubtedIndex.getAsLong() + 1;
     }
 
     /** For any thread. */
@@ -125,6 +138,9 @@ final class Trust {
                 : before != null;
         failuresInARow = lastFailure == null ? 0 : again && ranMs < STEADY_MS ? failuresInARow + 1 : 1;
         failureIsUntold = lastFailure != null;
+        if (failuresInARow < FAILURES_BEFORE_DOUBT) {
+            doubtedIndex = OptionalLong.empty();
+        }
     }
 
     void prepared(Recovery.Outcome outcome) {
