@@ -15,21 +15,21 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | L8 | A restore loses what came after it | product rule | A snapshot can't hold what came after it, and the 24 h horizon refuses older resends. A backfill would be a feature. Not run. |
 | L9 | A disk's error taken for an absent file | fixed | See [cold-links-dropped](2027-01-07-cold-links-dropped.md). |
 | L10 | Slow scrubbing of old files | speed or feature | `scrub.rate` sets the pass's length. Absent files are found by the census; rot needs the reading. Not run. |
-| W1 | A wrong value wins the vote | fixed in part | Checkpoints are held until a majority has made the same, and both sides of a tie replay. `SpreadingStateTest`; [wrong-state-that-spreads](2027-01-07-wrong-state-that-spreads.md). Left: a replica that runs alone past its patience stores unconfirmed state. |
+| W1 | A wrong value wins the vote | fixed in part | Checkpoints are held until a majority has made the same, however long a replica runs alone. `SpreadingStateTest`; [wrong-state-that-spreads](2027-01-07-wrong-state-that-spreads.md). Left: a lone replica stores unconfirmed state for a backup, a copy or a full disk. |
 | W2 | Senders share a wrong time | no fix possible | Lost `clock` files are fixed (`ClockLeapTest`; [lost-clock-files](2027-01-07-lost-clock-files.md)). What is left, machines and senders or an operator who share one wrong time, gives the same inputs as a true outage. The rule for `local` clusters is the product's. |
-| W3 | A leader's wrong lookup is believed | open | Not worked on. |
-| W4 | A figure below zero after a wrong decision | open | Reproduced. No product fix was tried. A leader that voids the wrong click takes a window below zero before any mend, so telling the ledger of mends would not be enough. |
-| W5 | A wrong ledger leader is believed for 10 s | open | Not worked on. |
-| W6 | Derived state that is not checked | open | Only "with one of three down nobody is outvoted" (`twoReplicasSettleTheirDisputeWithoutTheThird`) and rebuilt runs (D5) are fixed. A batch's number and times, the note of delivered batches and the rest stay unchecked. |
+| W3 | A leader's wrong lookup is believed | speed or feature | Reproduced in `BelievedLeaderTest`. Not attempted: followers would have to look up every id again, and agree before anything is shown. See [believed-leader](2027-01-07-believed-leader.md). |
+| W4 | A figure below zero after a wrong decision | attempt failed | A check of totals in the ledger passed 160 schedules, but let one lost old file stop all publishing, and was undone. `BelievedLeaderTest`; [believed-leader](2027-01-07-believed-leader.md). |
+| W5 | A wrong ledger leader is believed for 10 s | speed or feature | Reproduced in `BelievedLeaderTest`. Not attempted: every read would have to wait for a follower's chain. |
+| W6 | Derived state that is not checked | speed or feature | "With one of three down nobody is outvoted" (`twoReplicasSettleTheirDisputeWithoutTheThird`) and rebuilt runs (D5) are fixed. A batch's wrong time is reproduced in `BelievedLeaderTest`; a check needs each batch from two replicas, and was not attempted. The rest was not reproduced. |
 | W7 | A crash before `outvoted` is written | fixed in part | In part: an outvoted value is normally in no stored checkpoint, so a crash removes it. For a checkpoint that was stored unconfirmed the limit stays. |
-| W8 | The weakness of CRC-32C | open | Not worked on. |
-| W9 | Wrong verdicts that are not mended | open | Seen once: a wrong void and its retraction changed no digest, and stayed in a story. `WrongDecisionTest` failed so on one commit, at seed 3, and later changes moved that seed. |
+| W8 | The weakness of CRC-32C | open | Not reproduced. By reading, held checkpoints leave it only for a file that is stored before a second replica has written it. Keeping the checksum needs a new format. |
+| W9 | Wrong verdicts that are not mended | fixed in part | Verdicts that change no digest are judged again: `UnseenVerdictsTest`; [wrong-void-that-cancels](2027-01-07-wrong-void-that-cancels.md). The bounds on age and size stay. |
 | W10 | Unexplained differences from the recount | open | Not seen in about 1,100 whole-system schedules, too few to show anything. |
 | W11 | `status` blames clocks | fixed | See [starting-clock-blamed](2027-01-07-starting-clock-blamed.md). |
 | W12 | A file cut in its last value | no fix possible | By argument: a number that is cut at the end of a file, or an id whose digits became zeros, is byte for byte a valid one. |
 | W13 | Stories past 100 verdicts | open | Reproduced at 201 turns; no fix tried. The entries are right, and only their causes are cut. [turns-past-the-story](2027-01-07-turns-past-the-story.md). Paging a story would be a feature. |
 | W14 | A restored rule's voids | fixed | See [restored-rule-keeps-voids](2027-01-07-restored-rule-keeps-voids.md). |
-| W15 | The chance that digests agree | open | Not worked on. |
+| W15 | The chance that digests agree | speed or feature | Not reproduced. Wider digests need a new format of seals. |
 | W16 | A wrong index of old rows | fixed | `WrongRecountTest`, `RecountServiceTest`; [wrong-index-that-stays](2027-01-07-wrong-index-that-stays.md). |
 | H1 | A day that never seals | fixed in part | As W1, with the same rest. No run of 3,600 at dd477aac had a day that never sealed. A close still can't be undone. |
 | H2 | Replicas that are all outvoted | fixed in part | In part: replicas that are outvoted on anything newer than their stored checkpoint replay and need no copy (`threeReplicasThatAreOutvotedAtOnceNeedNoCopy`). One whose stored checkpoint is outvoted, and whose peers lose theirs, still halts. |
@@ -68,7 +68,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | O9 | Stale pages | fixed | docs/internals/fault-tests.md names the later runs and their missing seal; raft-log.md, consensus.md and the page on scrubbing point to the fixes. "Not mended" in consensus-checks (line 293) is left, as its fix was not confirmed. |
 | T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |
 | T2 | The simulation keeps marks | fixed in part | In part: ForkSchedule puts a machine back unnoticed on the real replicas, and demands every confirmed item and exact seals. IdentitySchedule (lists, which have no rescue) still allows lost entries, and DiskFaults.putBackOldCopy still keeps its marks. |
-| T3 | Totals below zero are excused | open | Not restored. Even allowing a negative total only in windows that the recount corrects fails 2 of 160 schedules (VOID_TAKES_ANOTHER_CLICK). |
+| T3 | Totals below zero are excused | attempt failed | As W4. The excuse could go with that attempt, and stays without it. |
 | T4 | `MendAudit` excuses mends | open | In part: `WrongStateTest` now excuses only the planted replica, not its node. A needless `counts` mend fails `LedgerAudit` anyway (by reading). The excuse after damage is unchanged. |
 | T5 | Failures after a bad disk are excused | fixed | Excuses end once the disk is sound; full and faltering disks no longer lift the check of checkpoints. [loosened-simulation](2027-01-07-loosened-simulation.md) |
 | T6 | Carried files are not awaited | fixed | Named carried files were awaited with their checkpoint; the audit now also awaits those named later. Same file. |
@@ -80,12 +80,12 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | T12 | Long runs of older code | open | After the last changes to logs and checkpoints, 20,000 new schedules of consensus ran, and 2 failed. See [checkpoint-lacks-a-file](2027-01-07-checkpoint-lacks-a-file.md). |
 | T13 | Mutants of `verify` | open | Not worked on. |
 | T14 | Times are not asserted | speed or feature | Tests assert no speed, by rule; failover times are asserted in simulated time. Measured: 8,678 writes under faults all ended within 4.8 s. The full-size runs need machines. |
-| D1 | A day may never seal | fixed in part | The exception is narrowed to a replica that ran alone, not deleted. |
+| D1 | A day may never seal | fixed in part | The exception is narrowed to a replica that serves alone while a backup, a copy or a full disk waits, and to a dispute that nobody settles. |
 | D2 | A copied wrong state stays | fixed in part | As D1. |
 | D3 | Outvoted replicas halt | fixed in part | In part, as H2 and W7. |
 | D4 | The second checksum | open | As W8. |
 | D5 | Rebuilt runs are not compared | fixed in part | In part, also for K59's runs: rebuilt and merged runs are made twice on their replica (`RunVerdictStoreTest`). They are still not compared between replicas, which needs a new format. |
 | D6 | Netted entries | fixed | The exception is gone from docs/promises.md. Netting remains only for batches of format version 1. |
-| D7 | Figures below zero | open | As W4. |
+| D7 | Figures below zero | attempt failed | As W4. |
 | D8 | A machine put back, and 2 s of marks | fixed in part | As L2. The 2 s window of marks is not closed (not tried), but the rescue doesn't depend on marks. `hard-case-image` was not run again. |
 | D9 | A fabricated cluster's mend | not a bug | By reading: the fabricated past really lacks those voids' histories (RealDays writes none), so the mend is true. Only the benchmark's rig makes such a cluster. |

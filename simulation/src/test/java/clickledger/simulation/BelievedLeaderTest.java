@@ -13,11 +13,11 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.replica.ShardId;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
@@ -114,16 +114,19 @@ class BelievedLeaderTest {
                 ReplicaContext.class,
                 context,
                 "shards",
-                (_, shards) -> Interposer.around(Shards.class, (Shards) shards.apply(null), (method, arguments, call) -> {
-                    if (method.equals("callLeader")
-                            && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)
-                            && isWrong(context)) {
-                        arguments[1] = new DeliverBatches(
-                                source,
-                                batches.stream().map(BelievedLeaderTest::later).toList());
-                    }
-                    return call.get();
-                }));
+                (_, shards) ->
+                        Interposer.around(Shards.class, (Shards) shards.apply(null), (method, arguments, call) -> {
+                            if (method.equals("callLeader")
+                                    && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)
+                                    && isWrong(context)) {
+                                arguments[1] = new DeliverBatches(
+                                        source,
+                                        batches.stream()
+                                                .map(BelievedLeaderTest::later)
+                                                .toList());
+                            }
+                            return call.get();
+                        }));
     }
 
     private static DeltaBatch later(DeltaBatch batch) {

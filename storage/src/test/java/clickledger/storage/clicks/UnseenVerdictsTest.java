@@ -72,17 +72,21 @@ class UnseenVerdictsTest {
     }
 
     private IdIndex.Factory wrongAtTimes(IdIndex.Factory real) {
-        return changing(IdIndex.Factory.class, real, (_, opened) -> opened instanceof IdIndex index
-                ? changing(IdIndex.class, index, (_, result) -> missesClicks ? blind(result) : result)
-                : opened);
+        return changing(
+                IdIndex.Factory.class,
+                real,
+                (_, opened) -> opened instanceof IdIndex index
+                        ? changing(IdIndex.class, index, (_, result) -> missesClicks ? blind(result) : result)
+                        : opened);
     }
 
     private static Object blind(Object result) {
         return switch (result) {
             case IdIndex.Lookup lookup ->
                 changing(IdIndex.Lookup.class, lookup, (method, found) -> method.equals("clickOf") ? null : found);
-            case IdHistory _ -> Proxy.newProxyInstance(
-                    IdHistory.class.getClassLoader(), new Class<?>[] {IdHistory.class}, (_, _, _) -> null);
+            case IdHistory _ ->
+                Proxy.newProxyInstance(
+                        IdHistory.class.getClassLoader(), new Class<?>[] {IdHistory.class}, (_, _, _) -> null);
             case null, default -> result;
         };
     }
