@@ -109,7 +109,7 @@ final class HeldCheckpoints {
 
     private boolean isOverdue(Held one) {
         boolean wanted = wantedIndex >= 0 && one.checkpoint().index() >= wantedIndex;
-        return wanted || services.space().isLow()
+        return (wanted || services.space().isLow())
                 ? services.nowMs() - one.sinceMs() >= SHORT_PATIENCE_MS
                 : inCompanyMs - one.sinceInCompanyMs() >= PATIENCE_MS;
     }
