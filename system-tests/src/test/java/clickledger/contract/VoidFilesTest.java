@@ -44,6 +44,7 @@ class VoidFilesTest {
         storeAt(FIRST, 114, "weekly");
         run("void", file("weekly.csv", "click_id", "weekly")).succeeded();
         run("void", file("daily.csv", "click_id", "daily")).succeeded();
+        run("void", file("suspects.csv", "click_id", "suspect"));
         storeAt(FIRST, 16, "listed");
         run("void", file("list.csv", "click_id", "listed")).succeeded();
         storeAt(RETRIED, 5, "retried");
@@ -61,6 +62,7 @@ class VoidFilesTest {
         storeAt(NOW, 18, "handed-over");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
+        storeAt(NOW, 116, "suspect");
         storeAt(NOW, 115, "weekly");
         storeAt(NOW, 16, "listed", "once");
     }
@@ -143,6 +145,16 @@ class VoidFilesTest {
         run("void", "--retract", file("weekly.csv", "click_id", "weekly")).succeeded();
 
         assertThat(List.of(clicksOf(114), clicksOf(115))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void aRowWhoseOwnVoidFoundNoClickRetractsWhatTheFileGaveTheLatest() throws IOException {
+        run("void", file("suspects.csv", "click_id,event_time", "suspect," + NOW)).succeeded();
+        assertThat(clicksOf(116)).isZero();
+
+        run("void", "--retract", file("suspects.csv", "click_id", "suspect")).succeeded();
+
+        assertThat(clicksOf(116)).isOne();
     }
 
     @Test

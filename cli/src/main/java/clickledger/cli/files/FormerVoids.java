@@ -74,7 +74,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
         return idOf(verdict).equals(ids.of(advertiserOf(verdict), timeOf(verdict)));
     }
 
-    /** A row that has given a void means that void's click, whichever its id and time would name now. */
+    /** A row whose void has found a click means that click, whichever its id and time would name now. */
     private JsonNode storyOfClickOf(Verdict row) {
         JsonNode story = story(row.clickId(), row.eventTime());
         JsonNode own = story.path("verdicts")
@@ -87,7 +87,11 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
         }
         return own.hasNonNull("click_event_time")
                 ? story(row.clickId(), Instant.parse(own.get("click_event_time").asString()))
-                : MissingNode.getInstance();
+                : hasFoundNoClick(story, own) ? story : MissingNode.getInstance();
+    }
+
+    private static boolean hasFoundNoClick(JsonNode story, JsonNode verdict) {
+        return hasWaited(verdict) && awaitedClick(story, verdict).isEmpty();
     }
 
     /** Whether a row with no time repeats the void of an earlier click, and so leaves the id's latest billed. It blocks. */
@@ -120,17 +124,25 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                     timeOf(story), timeOf(story(story.required("click_id").asString(), timeOf(verdict))));
         }
         Instant given = receivedAt(verdict);
-        boolean waited = verdict.required("status").asString().equals("pending");
-        Optional<JsonNode> next = clicksOf(story)
-                .filter(click -> waited
-                        && !receivedAt(click).isBefore(given)
-                        && !receivedAt(click).isAfter(given.plusMillis(ClickRules.VOID_WAIT_MS)))
-                .findFirst();
-        return next.or(() -> clicksOf(story)
+        return awaitedClick(story, verdict).or(() -> clicksOf(story)
                         .filter(click -> !receivedAt(click).isAfter(given))
                         .reduce((_, later) -> later))
                 .map(click -> isOf(story, click))
-                .orElse(waited && timeOf(story) == null);
+                .orElse(hasWaited(verdict) && timeOf(story) == null);
+    }
+
+    private static boolean hasWaited(JsonNode verdict) {
+        return verdict.required("status").asString().equals("pending");
+    }
+
+    /** The click that came while a void waited. */
+    private static Optional<JsonNode> awaitedClick(JsonNode story, JsonNode verdict) {
+        Instant given = receivedAt(verdict);
+        return clicksOf(story)
+                .filter(click -> hasWaited(verdict)
+                        && !receivedAt(click).isBefore(given)
+                        && !receivedAt(click).isAfter(given.plusMillis(ClickRules.VOID_WAIT_MS)))
+                .findFirst();
     }
 
     private static Stream<JsonNode> clicksOf(JsonNode story) {
