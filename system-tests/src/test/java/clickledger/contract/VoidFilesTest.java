@@ -149,7 +149,8 @@ class VoidFilesTest {
 
     @Test
     void aRowWhoseOwnVoidFoundNoClickRetractsWhatTheFileGaveTheLatest() throws IOException {
-        run("void", file("suspects.csv", "click_id,event_time", "suspect," + NOW)).succeeded();
+        run("void", file("suspects.csv", "click_id,event_time", "suspect," + NOW))
+                .succeeded();
         assertThat(clicksOf(116)).isZero();
 
         run("void", "--retract", file("suspects.csv", "click_id", "suspect")).succeeded();

@@ -124,7 +124,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                     timeOf(story), timeOf(story(story.required("click_id").asString(), timeOf(verdict))));
         }
         Instant given = receivedAt(verdict);
-        return awaitedClick(story, verdict).or(() -> clicksOf(story)
+        return awaitedClick(story, verdict)
+                .or(() -> clicksOf(story)
                         .filter(click -> !receivedAt(click).isAfter(given))
                         .reduce((_, later) -> later))
                 .map(click -> isOf(story, click))

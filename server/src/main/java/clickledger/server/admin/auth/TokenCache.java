@@ -170,6 +170,13 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return paging;
     }
 
+    /** Completes once every node has either asked the control shard since the call, or has stopped calling unknown tokens wrong. */
+    CompletableFuture<Done> awaitOthersDoubt() {
+        CompletableFuture<Done> passed = new CompletableFuture<>();
+        worker.schedule(FRESH_MS, () -> passed.complete(Done.DONE));
+        return passed;
+    }
+
     /** Whether it is filled. */
     public boolean isLoaded() {
         return copy.isLoaded();

@@ -28,6 +28,7 @@ public final class TokenRoutes {
     private static final long REFRESH_TIMEOUT_MS = 1_000;
 
     private final NodeServices node;
+    private final TokenCache cache;
     private final String adminSha256;
 
     record TokenInfo(
@@ -74,6 +75,7 @@ public final class TokenRoutes {
 
     public TokenRoutes(NodeServices node, TokenCache cache) {
         this.node = node;
+        this.cache = cache;
         adminSha256 = cache.adminSha256();
         node.transport().serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
     }
@@ -114,7 +116,15 @@ public final class TokenRoutes {
                 name, role, advertiserId, sha256, call.caller().name());
         return node.ask(ShardId.CONTROL, create)
                 .thenCompose(token -> tellAllNodes()
+                        .thenCompose(this::outlast)
                         .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token), unreached)));
+    }
+
+    /** A sender gives up on 401, so nobody gets the secret while a node that missed it would give that answer. */
+    private CompletableFuture<List<Integer>> outlast(List<Integer> unreached) {
+        return unreached.isEmpty()
+                ? CompletableFuture.completedFuture(unreached)
+                : cache.awaitOthersDoubt().thenApply(_ -> unreached);
     }
 
     private CompletableFuture<RevokedToken> revoke(Call call) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.net.Peers;
 import clickledger.core.tokens.Role;
@@ -9,10 +10,13 @@ import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
 import clickledger.server.http.TestClient.Answer;
 import clickledger.testkit.LoneControl;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -127,6 +131,20 @@ class TokenRoutesTest {
         assertThat(create("edge", "ingest").json().get("unreached_nodes").values())
                 .map(JsonNode::asInt)
                 .containsExactly(2);
+    }
+
+    @Test
+    void aNodeThatHasNotHeardOfANewTokenDoesNotCallItWrong(@TempDir Path configDir) throws IOException {
+        cluster.nodes =
+                List.of(FakeCluster.node(1, Peers.State.READY, true), FakeCluster.node(2, Peers.State.DOWN, false));
+        try (TokenCache cutOff = new TokenCache(
+                cluster, List::of, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false))) {
+            cutOff.refresh().join();
+
+            String secret = secretOf("edge", "ingest");
+
+            assertThatThrownBy(() -> cutOff.identify(secret)).hasMessageContaining("can't reach the control shard");
+        }
     }
 
     @Test
