@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Confirmed clicks that only one node still holds. */
 @Tag("faults")
@@ -29,11 +31,12 @@ class LostMachinesTest {
     @TempDir
     Path folder;
 
-    @Test
-    void aMachineThatIsPutBackWhileItsWitnessIsAwayErasesNoClick() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void aMachineThatIsPutBackWhileItsWitnessIsAwayErasesNoClick(int witness, int putBack) throws IOException {
         try (ManualCluster cluster = start()) {
-            goOnWithoutTheWitness(cluster);
-            bringBackTheWitness(cluster);
+            goOnWithoutTheWitness(cluster, putBack);
+            bringBackTheWitness(cluster, witness);
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
 
             assertThat(billed(cluster, "2027-02-01")).isEqualTo(900);
@@ -43,10 +46,10 @@ class LostMachinesTest {
     @Test
     void clicksThatTheWitnessBringsAfterTheSealAreOnTheNextInvoice() throws IOException {
         try (ManualCluster cluster = start()) {
-            goOnWithoutTheWitness(cluster);
+            goOnWithoutTheWitness(cluster, 1);
             cluster.setClock(NOON.plus(Duration.ofHours(20)));
             assertThat(billed(cluster, "2027-02-01")).isEqualTo(600);
-            bringBackTheWitness(cluster);
+            bringBackTheWitness(cluster, 2);
             cluster.setClock(NOON.plus(Duration.ofDays(2)));
 
             assertThat(billed(cluster, "2027-02-02")).isEqualTo(300);
@@ -85,9 +88,9 @@ class LostMachinesTest {
         }
     }
 
-    /** Only node 2 is left with the clicks "b", and is down. */
-    private void goOnWithoutTheWitness(ManualCluster cluster) throws IOException {
-        LocalNode putBack = cluster.local().node(1);
+    /** Only the witness is left with the clicks "b", and is down. */
+    private void goOnWithoutTheWitness(ManualCluster cluster, int putBackId) throws IOException {
+        LocalNode putBack = cluster.local().node(putBackId);
         LocalNode behind = cluster.local().node(3);
         cluster.store("/v1/clicks", clicks("a"));
         behind.kill();
@@ -106,10 +109,11 @@ class LostMachinesTest {
         eventually().until(() -> cluster.node(3).post("/v1/clicks", clicks("c")).status() == 200);
     }
 
-    private static void bringBackTheWitness(ManualCluster cluster) throws IOException {
-        cluster.local().node(2).start(Launch.PLAIN);
-        eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
-        Path rescued = cluster.local().node(2).dataDir().resolve("click-0/rescued");
+    private static void bringBackTheWitness(ManualCluster cluster, int id) throws IOException {
+        LocalNode witness = cluster.local().node(id);
+        witness.start(Launch.PLAIN);
+        eventually().until(() -> LocalCluster.isReady(witness));
+        Path rescued = witness.dataDir().resolve("click-0/rescued");
         eventually().until(() -> !Files.exists(rescued));
     }
 
