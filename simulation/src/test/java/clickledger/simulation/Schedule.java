@@ -153,6 +153,7 @@ final class Schedule {
         boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
+        awaitRescues();
         tokens.checkAllFollow();
         BillingCalendar calendar = world.spec().calendar();
         int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
@@ -165,6 +166,20 @@ final class Schedule {
             inspector.await(ledger, new ReadStatus(), status -> status.watermarkMs() >= endMs);
         }
         return endMs;
+    }
+
+    /** What a deposed leader never committed is stored again. After the last cut it would be in no archive yet. */
+    private void awaitRescues() {
+        boolean replaced =
+                scheduler.runUntil(() -> world.groups().stream().allMatch(Group::logsEndAlike), Inspector.PATIENCE_MS);
+        scheduler.check(replaced, LIVE_AFTER_HEALING, () -> "a log keeps a deposed leader's entries");
+        scheduler.runFor(1000);
+        boolean stored = scheduler.runUntil(
+                () -> world.nodes().stream()
+                        .allMatch(
+                                node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()),
+                Inspector.PATIENCE_MS);
+        scheduler.check(stored, LIVE_AFTER_HEALING, () -> "rescued rows are never stored");
     }
 
     Outcome audit(long endMs) {

@@ -94,6 +94,17 @@ public final class Group {
         return !leaders.isEmpty();
     }
 
+    /** Whether all logs end in one term, so that none has entries left that a leader has yet to replace. */
+    public boolean logsEndAlike() {
+        return members().stream()
+                        .map(member -> member.raft()
+                                .map(RaftMember::log)
+                                .map(log -> log.baseAt(log.lastIndex()).term()))
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
     /** Whether the voters are those that the roster wants. */
     public boolean isPlaced() {
         List<Integer> wanted =
