@@ -7,9 +7,9 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 |---|---|---|---|
 | L1 | A minority of seven nodes | fixed | Up to ten nodes; past that the operator chooses. See [minority-of-seven](2027-01-07-minority-of-seven.md). |
 | L2 | A machine that is put back | fixed in part | Within 24 h the node that knows better stores the clicks again. Prevention was measured, and left out. What stays is in the known issues. See [machine-put-back](2027-01-07-machine-put-back.md). |
-| L3 | A disk that lies about syncing | fixed in part | By the same rescue. It has no test with a lying disk. If no disk holds the click, no fix is possible. |
+| L3 | A disk that lies about syncing | fixed | LyingDiskTest: a disk drops a synced click and its mark, in all six roles, and the click is billed. The test is new, the rescue is not, so it was not seen failing. If no disk holds the click, no fix is possible. |
 | L4 | A flip that passes for a torn write | fixed | The lone bit is found by the checksum and written back. PhysicalLogTest.aRecordThatHasLostTheOnlyBitOfASectorIsKeptAndPutRight; [lone-bit](2027-01-07-lone-bit.md) |
-| L5 | Holes in the detection of old disks | open | Both holes in the detection stay, not reproduced. Clicks lost through them are rescued as in L2. |
+| L5 | Holes in the detection of old disks | open | Neither hole was reproduced or closed. |
 | L6 | A carried file that is given up | fixed | See [carried-file-given-up](2027-01-07-carried-file-given-up.md). |
 | L7 | A backup believes its last snapshot | speed or feature | By reading: finding rot or a deleted old file each night means reading the whole backup, which `--recheck` does. `AgedBackupTest` shows both coming back. |
 | L8 | A restore loses what came after it | product rule | A snapshot can't hold what came after it, and the 24 h horizon refuses older resends. A backfill would be a feature. Not run. |
@@ -67,7 +67,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | O8 | Frozen zone rules | fixed | A seal states the lengths of the days before it. Seals from before format version 2 still need the old rules. [verify-after-a-change-of-law](2027-01-07-verify-after-a-change-of-law.md) |
 | O9 | Stale pages | fixed | docs/internals/fault-tests.md names the later runs and their missing seal; raft-log.md, consensus.md and the page on scrubbing point to the fixes. "Not mended" in consensus-checks (line 293) is left, as its fix was not confirmed. |
 | T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |
-| T2 | The simulation keeps marks | fixed in part | In part: ForkSchedule puts a machine back unnoticed on the real replicas, and demands every confirmed item and exact seals. IdentitySchedule (lists, which have no rescue) still allows lost entries, and DiskFaults.putBackOldCopy still keeps its marks. |
+| T2 | The simulation keeps marks | open | IdentitySchedule and DiskFaults.putBackOldCopy are unchanged. LostSealTest and LyingDiskTest put marks back too, and demand every click. |
 | T3 | Totals below zero are excused | attempt failed | As W4. The excuse could go with that attempt, and stays without it. |
 | T4 | `MendAudit` excuses mends | open | In part: `WrongStateTest` now excuses only the planted replica, not its node. A needless `counts` mend fails `LedgerAudit` anyway (by reading). The excuse after damage is unchanged. |
 | T5 | Failures after a bad disk are excused | fixed | Excuses end once the disk is sound; full and faltering disks no longer lift the check of checkpoints. [loosened-simulation](2027-01-07-loosened-simulation.md) |
@@ -87,5 +87,5 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | D5 | Rebuilt runs are not compared | fixed in part | In part, also for K59's runs: rebuilt and merged runs are made twice on their replica (`RunVerdictStoreTest`). They are still not compared between replicas, which needs a new format. |
 | D6 | Netted entries | fixed | The exception is gone from docs/promises.md. Netting remains only for batches of format version 1. |
 | D7 | Figures below zero | attempt failed | As W4. |
-| D8 | A machine put back, and 2 s of marks | fixed in part | As L2. The 2 s window of marks is not closed (not tried), but the rescue doesn't depend on marks. `hard-case-image` was not run again. |
+| D8 | A machine put back, and 2 s of marks | open | The 2 s of marks are not closed, and `hard-case-image` was not run. LyingDiskTest stops every node right after the write, and the rescue bills it. |
 | D9 | A fabricated cluster's mend | not a bug | By reading: the fabricated past really lacks those voids' histories (RealDays writes none), so the mend is true. Only the benchmark's rig makes such a cluster. |

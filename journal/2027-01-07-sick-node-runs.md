@@ -21,7 +21,18 @@ Backups, zones and torn blocks were not among them.
 Three nodes with 2 cores each were offered 400,000 attempts a second across a cut, twice. The day sealed under that load about 25 s after its cut, and no recount moved.
 
 Leads changed 46 times in 170 s, and 13 times in 120 s. Three changes were for a stalled disk, and none for another rule on sick nodes. The others logged no reason: elections after late heartbeats, and the evening-out that follows. In the second run half came within 3 s,
-while a build shared the cores; no collection stopped a node for more than 0.31 s. A run with the cores to itself, and a recount of many minutes, are still missing.
+while a build shared the cores; no collection stopped a node for more than 0.31 s.
+
+Then three nodes had six cores to themselves, and were offered 2 million attempts a second for 150 s across a cut, with `recount.threads=1`. Commit 62b83da alternated with c9752da0:
+
+| | 62b83da | c9752da0 |
+|---|---|---|
+| Confirmed, million/s | 1.24, 1.44, 0.99 | 1.29, 1.40, 1.42 |
+| CPU an attempt, µs | 4.8, 4.1, 6.0 | 4.6, 4.2, 4.2 |
+| Seal after the cut, s | 108, 115, not by the run's end | 111, 153, 113 |
+| Changes of lead after the start | 0, 0, 0 | 0, 0, 0 |
+
+All were exact, and no node logged a warning. So the changes above came from the shared cores. The longest seal took two and a half minutes, well past the 45 s after which a recount that stands is moved.
 
 ## Gaps (O3)
 

@@ -24,18 +24,22 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 
 - [The revoked admin token worked on a node without `seen-tokens`](2027-01-07-admin-without-its-file.md)
 - [How each admitted limit ended](2027-01-07-admitted-limits.md)
-- [The command that `status` advises stops the replicas from following the nodes (open)](2027-01-07-advised-replicas-stop-following.md)
+- [The command that `status` advises stopped the replicas from following the nodes](2027-01-07-advised-replicas-stop-following.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
+- [The simulation audited before a rescue had ended](2027-01-07-audit-before-the-rescue.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [The pull made a backlog too old (K9)](2027-01-07-backlog-lost-to-the-pull.md)
 - [A backup claimed to be complete into the future (K5)](2027-01-07-backup-claims-the-future.md)
+- [Backups of an empty cluster pruned the last good snapshot](2027-01-07-backup-of-a-second-founding.md)
 - [A backup waited for one sick node at every file](2027-01-07-backup-waits-for-a-sick-node.md)
+- [A batch that was too large for a proxy was never sent](2027-01-07-batch-too-large-for-a-proxy.md)
+- [A leader's wrong value is shown until it is mended](2027-01-07-believed-leader.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
 - [The console took the billing zone's rules from the browser](2027-01-07-browsers-zone-rules.md)
 - [A rule's range split a burst](2027-01-07-burst-split-by-range.md)
 - [A replica gave up on a carried file in silence (L6)](2027-01-07-carried-file-given-up.md)
 - [A node that no client could reach said nothing (K68)](2027-01-07-certificate-unusable.md)
-- [In two long-run schedules a checkpoint lacks a file (open)](2027-01-07-checkpoint-lacks-a-file.md)
+- [A copy did without a file whose holder was only away](2027-01-07-checkpoint-lacks-a-file.md)
 - [A node whose clock was years off was shut out by TLS (K38)](2027-01-07-clock-years-off.md)
 - [A node without its cold files said that it was healthy (K3)](2027-01-07-cold-disk-not-refilled.md)
 - [Links into a cold disk that was away were deleted (K4, L9)](2027-01-07-cold-links-dropped.md)
@@ -44,6 +48,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A node that missed a confirmation undid it (K36)](2027-01-07-confirmation-undone.md)
 - [The console saved a proxy's sign-in page as an invoice](2027-01-07-console-saves-a-proxys-page.md)
 - [The console showed false figures and states, or acted on another click (K67)](2027-01-07-console-says-what-is-false.md)
+- [A rule from the console came back after its retraction](2027-01-07-consoles-rule-comes-back.md)
 - [A busy control shard stored a checkpoint only every ten minutes](2027-01-07-control-checkpoints-never-met.md)
 - [What the fixes cost](2027-01-07-cost-of-the-fixes.md)
 - [The clock of the machine that ran `init` became the stamps (K8)](2027-01-07-created-in-the-future.md)
@@ -51,25 +56,31 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A node that is cut off honoured revoked tokens without end (S2)](2027-01-07-cut-off-node-honours-tokens.md)
 - [One damaged `.snapshot` failed every later backup (K46)](2027-01-07-damaged-snapshot.md)
 - [A day moved into the bare mount point of a cold disk that was away](2027-01-07-day-moves-under-the-mount.md)
+- [One shard that waited for a dead node held up the others' moves](2027-01-07-dead-node-holds-the-turn.md)
 - [A new leader counted the dead (K2)](2027-01-07-dead-voters-counted.md)
 - [The API's description was wrong, and `local up` returned too early](2027-01-07-description-and-local-up.md)
+- [A replica that kept failing never copied another's state](2027-01-07-doubted-replica-never-copies.md)
 - [A download made its own health check late, and was restarted for ever](2027-01-07-download-restarted-for-ever.md)
+- [The console saved the end mark in a CSV file](2027-01-07-end-mark-in-the-consoles-file.md)
 - [Sound nodes ran out of heap while another rebuilt (K42)](2027-01-07-entries-fill-the-heap.md)
 - [The manual's senders believed a proxy (K19, M10)](2027-01-07-examples-believed-a-proxy.md)
 - [`export` asked one damaged replica seven times](2027-01-07-export-from-one-replica.md)
+- [A replica that kept failing never found a newer checkpoint](2027-01-07-failing-replica-finds-no-newer-checkpoint.md)
 - [Four ways in which one seal could stop a shard, or itself](2027-01-07-failures-of-one-seal.md)
 - [A click that 0.2.0 had reinstated raised a false mend](2027-01-07-false-mend-after-upgrade.md)
 - [The feed gave a cursor that no node took back (K45)](2027-01-07-feed-cursor-too-long.md)
+- [`feed` erased entries that it had delivered](2027-01-07-feed-erased-entries.md)
 - [`feed` gave entries twice after a crash and a rotation (K58)](2027-01-07-feed-rotated-after-a-crash.md)
 - [The status named files that had been fetched](2027-01-07-fetched-but-still-listed.md)
-- [A fifth node gives up a zone that the cluster survived (open)](2027-01-07-fifth-node-gives-up-a-zone.md)
+- [A change of the nodes gave up a zone that the cluster survived](2027-01-07-fifth-node-gives-up-a-zone.md)
 - [Forms of file that were misread (K66, and a lead on times)](2027-01-07-file-forms.md)
-- [A `void` file that is sent again under a new token voids its clicks twice (a rule of the product)](2027-01-07-file-under-a-new-token.md)
+- [A `void` file that is sent again under a new token voids its clicks twice](2027-01-07-file-under-a-new-token.md)
 - [A sealed day's conflicts waited for one stale replica](2027-01-07-findings-from-a-stale-replica.md)
 - [The client tried each connection that a firewall had forgotten](2027-01-07-forgotten-idle-connections.md)
-- [After a fork, a rescued duplicate is billed as a second click (open)](2027-01-07-fork-bills-a-duplicate.md)
-- [After a fork, a node ignores later changes of tokens (open)](2027-01-07-fork-token-cache.md)
-- [After a fork, the rescued voids of a retracted rule stand (open)](2027-01-07-fork-voids-of-a-retracted-rule.md)
+- [After a fork, a rescued duplicate was billed as a second click](2027-01-07-fork-bills-a-duplicate.md)
+- [After a fork, clicks that are over a day old are not billed (open)](2027-01-07-fork-clicks-too-old.md)
+- [After a fork, a node ignored later changes of tokens](2027-01-07-fork-token-cache.md)
+- [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
 - [A founder that is lost before the founding ends leaves a cluster that is never founded (H13, open)](2027-01-07-founder-lost-before-the-founding.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
 - [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
@@ -90,10 +101,11 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The limit of 100,000 tokens (S8)](2027-01-07-limit-of-tokens.md)
 - [A daily list at one path left an id's second click billed, and said nothing](2027-01-07-list-misses-a-second-click.md)
 - [Voiding a listing voided the honest clicks that a bot had replayed](2027-01-07-listed-duplicates.md)
+- [A log that was set aside was not read once most disks were gone](2027-01-07-log-set-aside-not-read.md)
 - [A flipped bit could pass for a torn write (L4)](2027-01-07-lone-bit.md)
 - [An entry's causes ended nodes](2027-01-07-long-causes.md)
 - [Full requests with long ids end a small node](2027-01-07-long-ids-end-a-small-node.md)
-- [No leader stays with a round trip of over 0.6 s (H17)](2027-01-07-long-round-trip.md)
+- [No leader stayed with a round trip of over 0.6 s (H17)](2027-01-07-long-round-trip.md)
 - [The simulation excused more than it had to (T5, T6)](2027-01-07-loosened-simulation.md)
 - [A cluster that lost its `clock` files believed any wall clock](2027-01-07-lost-clock-files.md)
 - [One file that was lost everywhere kept a new replica from starting (K11)](2027-01-07-lost-file-blocks-rebuild.md)
@@ -108,20 +120,26 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A replica that moved kept its cold archive on the data disk (K35)](2027-01-07-moved-replica-keeps-cold-files-hot.md)
 - [A reinstatement and a void shared one entry (K57)](2027-01-07-netted-verdicts.md)
 - [A new `cold.dir` freed nothing, and a runbook left out where a file is (two parts of K70)](2027-01-07-new-cold-dir-moves-nothing.md)
-- [A drain waits for a hung voter once the lead is with a newer replica (open)](2027-01-07-new-leader-waits-for-a-hung-voter.md)
+- [A drain waited for a hung voter once the lead was with a newer replica](2027-01-07-new-leader-waits-for-a-hung-voter.md)
+- [A node answered a new token with 401](2027-01-07-new-token-called-wrong.md)
 - [A shard stalled for the vote of a log that was set aside (H3)](2027-01-07-newcomer-needed.md)
+- [No alert covered an expired certificate or an absent cold disk](2027-01-07-no-alert-for-certificate-or-cold-disk.md)
+- [The runbook for lost disks had no folder for a replaced or added node](2027-01-07-no-folder-for-a-lost-machine.md)
 - [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
+- [An old `clock` file won over a newer one](2027-01-07-old-clock-file-wins.md)
 - [A new cluster took an old one's files beside the configuration (K39)](2027-01-07-old-node-files.md)
 - [Many old voids of unknown ids were never confirmed](2027-01-07-old-voids-never-confirmed.md)
 - [One shard without a leader took every node from the load balancer (M1)](2027-01-07-one-shard-unlists-all-nodes.md)
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
+- [A file that retracted its own voids reported them as bad rows](2027-01-07-own-retraction-makes-a-bad-row.md)
 - [A page that was damaged on every replica stopped the shard at each retry (H7)](2027-01-07-page-damaged-everywhere.md)
 - [A part that could not be opened kept its replica from starting (H12)](2027-01-07-part-that-may-not-be-opened.md)
 - [A path was taken for SQL's names, and a full disk was known only in English](2027-01-07-paths-and-errors-in-sql.md)
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
 - [A passing read error made `backup` delete sound snapshots](2027-01-07-read-error-deletes-snapshots.md)
+- [A node that was cut off from one shard's leader stayed ready](2027-01-07-ready-though-cut-off.md)
 - [A reason with a comma and a second line was refused](2027-01-07-reason-of-two-lines.md)
 - [A field `received_at` switched off the checks of ids](2027-01-07-received-at-skipped-id-checks.md)
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
@@ -134,28 +152,31 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [`retract_if_found` was stored with no void there (K56)](2027-01-07-request-equals-its-items.md)
 - [Rescued verdicts with long reasons blocked all later rescues](2027-01-07-rescued-lot-too-large.md)
 - [`disk.reserve` was overrun when another replica was down (K12, M2)](2027-01-07-reserve-overrun.md)
-- [A restart gives a node that is cut off a new hour (open)](2027-01-07-restart-renews-the-hour.md)
+- [A restart gave a node that is cut off a new hour](2027-01-07-restart-renews-the-hour.md)
 - [Nodes were restored from different snapshots of one number](2027-01-07-restore-from-two-folders.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
 - [A restore revived revoked tokens in silence (S3)](2027-01-07-restore-revives-tokens.md)
 - [A restored rule kept voids of bursts that its snapshot lacked (W14)](2027-01-07-restored-rule-keeps-voids.md)
 - [`void --retract` left the clicks of a mended file void](2027-01-07-retracting-a-mended-file.md)
 - [A retraction withdrew another file's voids (K75, M4)](2027-01-07-retraction-by-bare-name.md)
+- [`void --retract` succeeded, and the click stayed void](2027-01-07-retraction-of-a-void-with-no-click.md)
 - [`void --retract` reinstated an earlier click with the row's id](2027-01-07-retraction-of-another-click.md)
 - [A few retried clicks pulled the cluster into the future (K10)](2027-01-07-retried-clicks-pull.md)
 - [A passing refusal restarted a rule's review](2027-01-07-review-restarts.md)
 - [The review of finished rules ended each control leader in turn](2027-01-07-reviews-end-every-leader.md)
-- [A fork loses a token's revocation (open)](2027-01-07-revocation-lost-in-a-fork.md)
+- [A fork lost a token's revocation](2027-01-07-revocation-lost-in-a-fork.md)
 - [A revoked token still acted](2027-01-07-revoked-token-acts.md)
 - [The runbook named the wrong cure for a recount with no room](2027-01-07-room-for-a-recount.md)
+- [`import` and `void` dropped rows above the header](2027-01-07-rows-above-the-header.md)
 - [The rows of one id raced each other (K16)](2027-01-07-rows-of-one-id-race.md)
 - [`void` by rule hung at a silent node, and its request came back later](2027-01-07-rule-at-a-silent-node.md)
-- [A rule counts voids that came too late for their clicks (open)](2027-01-07-rule-counts-late-voids.md)
+- [A rule counted voids that came too late for their clicks](2027-01-07-rule-counts-late-voids.md)
 - [A rule that reached 59 days back failed after a long stop](2027-01-07-rule-fails-after-a-stop.md)
 - [A rule on a source that keeps sending never caught up](2027-01-07-rule-never-catches-up.md)
 - [Four rules within the limits ended each control leader in turn](2027-01-07-rules-end-every-leader.md)
-- [No day seals once a ledger shard has lost a seal in a fork (open)](2027-01-07-seal-lost-in-a-fork.md)
+- [No day sealed once a ledger shard had lost a seal in a fork](2027-01-07-seal-lost-in-a-fork.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
+- [A second founding erased the survivors](2027-01-07-second-founding.md)
 - [A second process was let onto a serving node's data](2027-01-07-second-process.md)
 - [A short stop counted as a long one after a lag (K37)](2027-01-07-short-stop-after-a-lag.md)
 - [Real nodes with sick disks and links, and at saturation](2027-01-07-sick-node-runs.md)
@@ -165,6 +186,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [One silent connection ended `feed --follow`](2027-01-07-silent-read-is-never-repeated.md)
 - [A follower with slow reads delayed the archive](2027-01-07-slow-checker.md)
 - [A long answer could never be read over a slow link](2027-01-07-slow-download.md)
+- [A disk whose reads took 400 ms kept its leads](2027-01-07-slow-reads-keep-the-lead.md)
 - [`import` made no headway on a slow link (K48)](2027-01-07-slow-uplink.md)
 - [`status` said healthy while a node stored nothing (K28)](2027-01-07-stale-follower-healthy.md)
 - [One stale ledger replica stopped all sealing on four nodes](2027-01-07-stale-ledger-replica.md)
@@ -175,17 +197,22 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
 - [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
-- [Survivors on both sides of a seal stop all sealing (open)](2027-01-07-survivors-on-both-sides-of-a-seal.md)
+- [A void on an id with millions of event times can fail the recount (H5, open)](2027-01-07-stuck-sender-and-a-void.md)
+- [Survivors on both sides of a seal stopped all sealing](2027-01-07-survivors-on-both-sides-of-a-seal.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
+- [Three tests of nodes had become looser](2027-01-07-three-loosened-tests.md)
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
+- [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
+- [A click's 201st turn has no causes (W13, open)](2027-01-07-turns-past-the-story.md)
 - [Two emptied disks of three left an intact survivor unused](2027-01-07-two-emptied-disks.md)
-- [`verify` fails a sound export after a change of the zone's rules (O8, open)](2027-01-07-verify-after-a-change-of-law.md)
+- [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
 - [A void stopped waiting at the leap that let its click in (K63)](2027-01-07-void-lost-at-a-leap.md)
-- [A void that was never committed is stored hours later (open)](2027-01-07-void-stored-behind-its-undo.md)
+- [A void that was never committed was stored hours later, behind its undo](2027-01-07-void-stored-behind-its-undo.md)
 - [`status --wait` stopped an upgrade that would have cured a stuck day](2027-01-07-wait-amid-an-upgrade.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
 - [A wrong archive file was copied over a sound one](2027-01-07-wrong-file-over-a-sound-one.md)
 - [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)
 - [A wrong value that was copied before it was compared](2027-01-07-wrong-state-that-spreads.md)
+- [A wrong void and its retraction stayed in a click's story](2027-01-07-wrong-void-that-cancels.md)
