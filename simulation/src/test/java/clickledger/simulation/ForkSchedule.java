@@ -4,6 +4,8 @@ import static clickledger.simulation.world.Invariant.CONFIRMED_IS_KEPT;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ItemStatus;
@@ -67,6 +69,36 @@ final class ForkSchedule {
 
     /** A machine is put back, and serves with one that knows no better, while the witness is down or cut off. */
     void putBackMachine(long witnessAwayMs) {
+        putBackMachine(() -> {
+            if (witnessAwayMs > 0) {
+                time.advanceTo(time.nowMs() + witnessAwayMs);
+                scheduler.runFor(3000);
+            }
+        });
+    }
+
+    /** The same, but a new node has taken the witness's replicas before that returns. */
+    void drainTheWitness() {
+        putBackMachine(() -> {
+            witness.crash();
+            world.network().heal();
+            Node heir = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
+            heir.start();
+            inspector.ask(ShardId.CONTROL, new RosterChange.Assign(witness.id(), Roster.Duty.DRAINED));
+            await(
+                    "the witness votes no more",
+                    () -> world.groups().stream()
+                            .allMatch(group -> group.leaders().stream()
+                                    .flatMap(leader -> leader.report().stream())
+                                    .anyMatch(report -> !report.voters().contains(witness.id()))));
+            witness.start();
+            await(
+                    "its replicas are gone",
+                    () -> witness.dataDisk().paths("click-.*").isEmpty());
+        });
+    }
+
+    private void putBackMachine(Runnable whileTheWitnessIsAway) {
         awaitReady(world.nodes());
         write();
         world.network().isolate(behind);
@@ -85,10 +117,7 @@ final class ForkSchedule {
         behind.start();
         awaitReady(List.of(forgetful, behind));
         write();
-        if (witnessAwayMs > 0) {
-            time.advanceTo(time.nowMs() + witnessAwayMs);
-            scheduler.runFor(3000);
-        }
+        whileTheWitnessIsAway.run();
         world.network().heal();
         witness.start();
         for (int crashes = random.nextInt(3); crashes > 0; crashes--) {

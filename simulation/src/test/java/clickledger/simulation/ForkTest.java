@@ -27,6 +27,11 @@ class ForkTest {
     }
 
     @Test
+    void alsoIfTheWitnessIsDrainedBeforeItReturns() {
+        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::drainTheWitness);
+    }
+
+    @Test
     void aRevocationOfTheLosingHistoryStands() {
         assertThat(new ForkSchedule(1).revokeInLosingHistory().revoked())
                 .as("the confirmed revocation")
@@ -59,8 +64,12 @@ class ForkTest {
     }
 
     private static void run(Consumer<ForkSchedule> story) {
+        run(SCHEDULES, story);
+    }
+
+    private static void run(int schedules, Consumer<ForkSchedule> story) {
         Runs.all(
-                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
+                LongStream.range(FIRST_SEED, FIRST_SEED + schedules).boxed().toList(), seed -> "seed " + seed, seed -> {
                     story.accept(new ForkSchedule(seed));
                     return seed;
                 });

@@ -191,7 +191,7 @@ public final class RaftMember {
                 : OptionalInt.empty();
     }
 
-    /** While it is frozen it hears nothing and stands for nothing, so it makes no promise that {@link #abandon} would break. */
+    /** While it is frozen it takes only marks from letters and stands for nothing, so it makes no promise that {@link #abandon} would break. */
     public void setFrozen(boolean now) {
         frozen = now;
         deferred.clear();
@@ -300,12 +300,15 @@ public final class RaftMember {
     }
 
     void receive(int fromNode, Letter letter) {
-        if (frozen || letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
+        if (letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
             return;
         }
         MemberId from = new MemberId(fromNode, letter.from());
         Message message = letter.message();
         disk.heard(from, letter.mark());
+        if (frozen) {
+            return;
+        }
         leadership.heard(from, letter.fitness());
         if (message instanceof Message.Heartbeat heartbeat && heartbeat.term() >= raft.term()) {
             if (heartbeat.commitIndex() > log().lastIndex()) {

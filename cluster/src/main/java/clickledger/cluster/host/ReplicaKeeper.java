@@ -61,6 +61,11 @@ final class ReplicaKeeper {
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
     private CompletableFuture<Done> pause = Steps.done();
+    private CompletableFuture<?> leaving = Steps.done();
+
+    /** Its last entry, once all that the leader lacks of its log is with the {@link Rescue}. */
+    private @Nullable Base rescuedThrough;
+
     private boolean closed;
     private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -127,9 +132,34 @@ final class ReplicaKeeper {
 
     /** The leader has ruled so, but it may not know yet of an invitation by another. */
     void unwanted() {
-        if (loop.elapsedMs() >= invitedUntilMs && rescue.isIdle()) {
-            end(new Ending.Removed());
+        RaftMember member = member();
+        if (member == null || !mayGo() || !leaving.isDone()) {
+            return;
         }
+        Base newest = member.log().baseAt(member.log().lastIndex());
+        CompletableFuture<Done> kept = newest.equals(rescuedThrough)
+                ? Steps.done()
+                : forks.firstLacking(member, mayCopy())
+                        .thenCompose(first -> first > newest.index()
+                                ? Steps.done()
+                                : rescue.keep(null, member.commandsFrom(first), null));
+        leaving = kept.thenRun(() -> {
+            rescuedThrough = newest;
+            if (mayGo() && member.equals(member())) {
+                end(new Ending.Removed());
+            }
+        });
+        Futures.mayBeRefused(leaving);
+    }
+
+    /** A node is often drained because its disk is full. */
+    private boolean mayCopy() {
+        ReplicaRun current = run;
+        return shard.kind() != ShardId.Kind.LEDGER && !inTransit && (current == null || !current.lacksRoom());
+    }
+
+    private boolean mayGo() {
+        return loop.elapsedMs() >= invitedUntilMs && rescue.isIdle() && recovery.fork == null;
     }
 
     void close() {

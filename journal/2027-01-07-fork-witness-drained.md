@@ -1,0 +1,25 @@
+# A fork's losing side was deleted if its node had been drained
+
+**Found by** a reading of the fix for [a machine that was put back](2027-01-07-machine-put-back.md), made by a model, and shown in the simulation.
+
+**How it showed.** The only node with the losing history is down, and is drained. It returns, is told that its replicas are unwanted, and deletes them with the confirmed clicks.
+
+**Cause.** Rows were rescued only when a leader's entries or checkpoint replaced them. An unwanted replica gets neither.
+
+**Fix.** Before it goes, a replica asks the leader for its last entry. If the leader lacks that, it finds the first that is lacking and rescues from there, or takes the leader's checkpoint if that entry was committed.
+
+**Wrong guess.** Asking is not enough: in 2 of 12 schedules the leader's log began too late to tell. The replica then copies the checkpoint, as if it were to stay, and that compares the archives.
+
+**A bug of the fix.** A replica that copies in this way ignored letters, and so the marks in them, and as it is no voter nobody sent it those again (`ConsensusSimulationTest`, 2 of 3,000 schedules). It now takes the marks.
+
+**Cost.** One more call for each replica that leaves. A node that was drained while it was down, and missed a change of leader, copies the click and control files that it missed before it deletes them.
+It doesn't if its disk is low, since that is often why it was drained. All this needs format version 2.
+
+**Test.** `ForkTest.alsoIfTheWitnessIsDrainedBeforeItReturns`.
+
+## Emptied, replaced or removed: no fix at the command
+
+`nodes remove` and `nodes replace` can't refuse or warn on evidence. A fork begins only if no node in reach holds a mark that the machine which was put back misses. Until the witness returns, the others
+are therefore, byte for byte, in a state that an ordinary crash of the witness at the time of the image leads to. Any rule that refuses the one refuses the other, and that is the case for which these commands exist.
+
+An emptied disk has nothing left to give. A machine that was replaced or removed is shut out, and must be: the operator has withdrawn its right to write clicks and revocations.
