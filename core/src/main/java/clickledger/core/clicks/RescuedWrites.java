@@ -118,7 +118,8 @@ final class RescuedWrites {
 
     /**
      * Leaves out a void that has been undone by a retraction which could not find it. A void with no time gets that of its
-     * click, if it would not find it without.
+     * click, if it would not find it without. That is for one which a fork has lost; if it may never have been committed, it is
+     * left out.
      */
     CompletableFuture<Stored> store(RescuedVerdicts request) {
         List<RescuedVerdicts.Row> rows = request.rows();
@@ -135,11 +136,19 @@ final class RescuedWrites {
                 })
                 .thenCompose(found -> {
                     Verdicts.Outlook stored = machine.verdictOutlook();
-                    List<Integer> kept =
-                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
+                    List<Integer> kept = places(
+                            rows.size(),
+                            place -> !isUndone(rows.get(place), request.committed(), stored)
+                                    && (request.committed() || !found.containsKey(place)));
                     List<Verdict> verdicts = kept.stream()
-                            .map(place ->
-                                    withTimeOf(found.get(place), rows.get(place).verdict()))
+                            .map(place -> {
+                                Verdict verdict = rows.get(place).verdict();
+                                StoredAttempt named = found.get(place);
+                                return named == null
+                                                || stored.of(verdict.clickId()).holdsKey(verdict)
+                                        ? verdict
+                                        : withTimeOf(named, verdict);
+                            })
                             .toList();
                     return answer(
                             rows.size(),
@@ -165,19 +174,17 @@ final class RescuedWrites {
                         .hasMissedAfter(row.verdict(), committed ? row.stampMs() : Long.MIN_VALUE);
     }
 
-    private static Verdict withTimeOf(@Nullable StoredAttempt attempt, Verdict verdict) {
-        return attempt == null
-                ? verdict
-                : new Verdict(
-                        verdict.verdictId(),
-                        verdict.clickId(),
-                        verdict.action(),
-                        verdict.reason(),
-                        attempt.attempt().eventTimeMs(),
-                        verdict.author(),
-                        verdict.advertiserId(),
-                        verdict.publicReason(),
-                        ClickRules.VERSION);
+    private static Verdict withTimeOf(StoredAttempt attempt, Verdict verdict) {
+        return new Verdict(
+                verdict.verdictId(),
+                verdict.clickId(),
+                verdict.action(),
+                verdict.reason(),
+                attempt.attempt().eventTimeMs(),
+                verdict.author(),
+                verdict.advertiserId(),
+                verdict.publicReason(),
+                ClickRules.VERSION);
     }
 
     /** Gives what the seekers found, by their rows' places. A deposed leader must not say that the shard has a row. */

@@ -132,19 +132,23 @@ class SalvageTest {
         assertThat(winner.netClicks()).isEqualTo(missIsLater ? 1 : 0);
     }
 
-    @Test
-    void aVoidWithNoTimeKeepsItsClickThoughTheIdHasAnother() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoidWithNoTimeKeepsItsClickThoughTheIdHasAnother(boolean committed) {
         loser.store(click(START_MS));
         fork();
         loser.store(verdict(Verdict.Action.VOID));
+        if (committed) {
+            loser.settle();
+        }
         winner.advanceTo(START_MS + 30 * HOUR_MS);
         winner.store(click(START_MS + 30 * HOUR_MS));
 
         rescue();
 
         assertThat(winner.call(new ChangeReads.ReadChanges("c", START_MS)).changes())
-                .hasSize(2);
-        assertThat(winner.netClicks()).isOne();
+                .hasSize(committed ? 2 : 1);
+        assertThat(winner.netClicks()).isEqualTo(committed ? 1 : 2);
     }
 
     @Test
