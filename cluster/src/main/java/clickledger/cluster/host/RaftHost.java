@@ -66,7 +66,7 @@ public final class RaftHost implements ReplicaHost {
         loop = services.loop();
         spread = new LeaderSpread(services);
         laggards = new Laggards(services);
-        revival = new Revival(services, keepers);
+        revival = new Revival(services, keepers, this::keepLostReplica);
     }
 
     /**
@@ -261,6 +261,13 @@ public final class RaftHost implements ReplicaHost {
                     }
                     inDoubt.remove(leader.shard());
                 });
+    }
+
+    /** A shard that waits for its revival has no leader to tell a new machine so. */
+    private void keepLostReplica(ShardId shard) {
+        if (knowsItsReplicas) {
+            keep(shard, false);
+        }
     }
 
     private static ReplicaReport notServing(ShardId shard) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +59,11 @@ final class Revival {
 
     private final HostServices services;
     private final Map<ShardId, ReplicaKeeper> keepers;
+    private final Consumer<ShardId> onAsked;
 
-    Revival(HostServices services, Map<ShardId, ReplicaKeeper> keepers) {
+    /** {@code onAsked} hears of each shard in which another node counts this one as a voter. */
+    Revival(HostServices services, Map<ShardId, ReplicaKeeper> keepers, Consumer<ShardId> onAsked) {
+        this.onAsked = onAsked;
         this.services = services;
         this.keepers = keepers;
     }
@@ -98,6 +102,7 @@ final class Revival {
     }
 
     private Remains answer(Ask ask) {
+        onAsked.accept(ask.shard());
         ReplicaKeeper keeper = keepers.get(ask.shard());
         RaftMember member = keeper == null ? null : keeper.member();
         if (member == null) {
