@@ -8,7 +8,12 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.FirstDisks;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.contract.ManualCluster;
+import clickledger.raft.MemberId;
+import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +66,57 @@ class SecondFoundingTest {
 
             eventually().until(() -> LocalCluster.isReady(nodes.get(0)) && LocalCluster.isReady(nodes.get(2)));
             assertThat(cluster.node(3).get("/v1/periods/2027-02-01").text()).contains(seal);
+        }
+    }
+
+    @Test
+    void itAlsoStopsIfTheSurvivorsHaveALeader() throws Exception {
+        Path directory = folder.resolve("cluster");
+        Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
+        LocalCluster local = LocalCluster.create(directory, Ports.free(), new LocalCluster.Shape(1, NOON, small));
+        try (ManualCluster cluster = new ManualCluster(local, NOON)) {
+            Command.run(directory, "nodes", "add", "--no-wait").succeeded();
+            Command.run(directory, "nodes", "add").succeeded();
+            cluster.store("/v1/clicks", clicks(0));
+            local.node(1).kill();
+            eventually()
+                    .until(() -> cluster.node(2).post("/v1/clicks", clicks(1)).status() == 200);
+
+            signalSurvivors(local, "-STOP");
+            startAsCreated(local.node(1));
+            eventually().until(() -> LocalCluster.isReady(local.node(1)));
+            signalSurvivors(local, "-CONT");
+
+            eventually().until(() -> cluster.node(1).get("/v1/periods").text().contains("founded twice"));
+            eventually()
+                    .until(() ->
+                            cluster.node(2).post("/v1/clicks", clicks(0)).text().contains("\"duplicate\":3"));
+        }
+    }
+
+    /** A release that kept no owner could leave another cluster's list in a node's folder. */
+    @Test
+    void aStaleListOfFirstDisksIsNoSecondFounding() throws IOException {
+        try (ManualCluster cluster =
+                new ManualCluster(folder.resolve("cluster"), NOON.toString(), Map.of("shards", "1"))) {
+            LocalNode odd = cluster.local().node(3);
+            odd.kill();
+            new FirstDisks(List.of(new MemberId(1, 77)), true).write(new LocalDisk(odd.configDir()));
+            cluster.store("/v1/clicks", clicks(0));
+            odd.start(Launch.PLAIN);
+
+            eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
+            assertThat(cluster.node(3).get("/v1/periods").status()).isEqualTo(200);
+        }
+    }
+
+    private static void signalSurvivors(LocalCluster local, String signal) throws IOException, InterruptedException {
+        for (int id = 2; id <= 3; id++) {
+            String pid = Long.toString(local.node(id).process().orElseThrow().pid());
+            assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid)
+                            .start()
+                            .waitFor())
+                    .isZero();
         }
     }
 

@@ -8,6 +8,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.util.Comparator;
@@ -45,8 +46,8 @@ public final class Membership {
     @Format("voters.apply")
     public record Apply(MemberId member, @Since(2) @Nullable History history) implements Request<Ruling> {}
 
-    /** Which disks founded a replica's cluster, and how long its log is. */
-    public record History(List<MemberId> founding, long lastIndex) {}
+    /** Which disks founded a replica's cluster, and where its log ends. */
+    public record History(List<MemberId> founding, Base end) {}
 
     /**
      * The commit index covers all that was committed before the replica applied.

@@ -3,6 +3,8 @@ package clickledger.cluster.host;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FirstDisks;
+import clickledger.raft.MemberId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,38 +26,57 @@ final class Lineage {
         return new Membership.Apply(member.self(), services.peers().directory().formatVersion() < 2 ? null : own());
     }
 
+    /** Two foundings that both have a leader would never meet otherwise, and the later would get all requests. */
+    boolean hearsOfLaterLeader() {
+        return services.peers().leaderTerm(member.shard()) > member.status().term();
+    }
+
     CompletableFuture<Membership.Ruling> judge(Membership.Apply apply, Membership membership) {
-        return meetsOtherFounding(apply.history())
-                ? CompletableFuture.completedFuture(new Membership.Ruling(Membership.Standing.PENDING, 0, own()))
-                : membership.judge(apply);
+        Membership.History other = apply.history();
+        if (other == null || !isOfOtherFounding(other)) {
+            return membership.judge(apply);
+        }
+        giveWayIfShorterThan(other);
+        return CompletableFuture.completedFuture(new Membership.Ruling(Membership.Standing.PENDING, 0, own()));
     }
 
     /** A leader that has committed less than this replica has not seen its whole history, so its word deletes nothing. */
     boolean believes(Membership.Ruling ruling) {
-        return !meetsOtherFounding(ruling.history())
-                && (ruling.standing() != Membership.Standing.UNWANTED
-                        || ruling.commitIndex() >= member.log().commitIndex());
-    }
-
-    private boolean meetsOtherFounding(Membership.@Nullable History other) {
-        Membership.History own = own();
-        if (own == null || other == null || own.founding().equals(other.founding())) {
+        Membership.History other = ruling.history();
+        if (other != null) {
+            giveWayIfShorterThan(other);
             return false;
         }
-        if (own.lastIndex() < other.lastIndex()) {
+        return ruling.standing() != Membership.Standing.UNWANTED
+                || ruling.commitIndex() >= member.log().commitIndex();
+    }
+
+    /** The lists alone prove nothing: format version 1 let a node keep one that an earlier cluster had left in its folder. */
+    private boolean isOfOtherFounding(Membership.History other) {
+        Membership.History own = own();
+        List<MemberId> voters = other.end().voters().all();
+        return own != null
+                && !own.founding().equals(other.founding())
+                && !voters.isEmpty()
+                && voters.stream().noneMatch(member.log().voters()::contains)
+                && !member.log().has(other.end().index(), other.end().term());
+    }
+
+    private void giveWayIfShorterThan(Membership.History other) {
+        if (member.log().lastIndex() < other.end().index()) {
             services.peers()
                     .directory()
                     .shutOut()
                     .complete("the cluster has been founded twice, and the other founding has the longer history of "
                             + member.shard() + " (see docs/runbooks.md#founded-twice)");
         }
-        return true;
     }
 
     private Membership.@Nullable History own() {
         FirstDisks known = services.identity().firstDisks();
         return known.agreed()
-                ? new Membership.History(known.disks(), member.log().lastIndex())
+                ? new Membership.History(
+                        known.disks(), member.log().baseAt(member.log().lastIndex()))
                 : null;
     }
 }

@@ -121,7 +121,7 @@ final class MemberWatch {
         boolean inDoubt = !serving
                 || !member.log().voters().contains(member.self())
                 || member.leaderSilenceMs() > LEADER_SILENCE_MS;
-        if (inDoubt && !leadership.isElected() && application.isDone()) {
+        if (((inDoubt && !leadership.isElected()) || lineage.hearsOfLaterLeader()) && application.isDone()) {
             // A failure only means that there is no leader in reach, and the next check asks again.
             application = services.shards()
                     .callLeader(

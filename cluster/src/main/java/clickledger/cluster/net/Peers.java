@@ -52,6 +52,7 @@ public final class Peers {
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
     private volatile Map<ShardId, Integer> leaders = Map.of();
+    private volatile Map<ShardId, Long> leaderTerms = Map.of();
     private volatile Set<ShardId> cutOffFrom = Set.of();
     private volatile boolean closed;
     private long sequence;
@@ -138,6 +139,11 @@ public final class Peers {
     public OptionalInt leader(ShardId shard) {
         Integer node = leaders.get(shard);
         return node == null ? OptionalInt.empty() : OptionalInt.of(node);
+    }
+
+    /** That leader's term, or -1. */
+    public long leaderTerm(ShardId shard) {
+        return leaderTerms.getOrDefault(shard, -1L);
     }
 
     /**
@@ -282,6 +288,7 @@ public final class Peers {
                     found.put(shard, node);
                 }
             }));
+            leaderTerms = terms;
             if (found.equals(leaders)) {
                 return;
             }
