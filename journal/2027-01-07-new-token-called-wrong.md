@@ -8,6 +8,6 @@
 
 **What lost.** Asking the control shard before each 401 would let strangers load it. A 503 for the first try would hide a wrong token from someone who tries it by hand.
 
-**Cost.** Creating a token takes 10 s while a node is down. Revoking doesn't wait.
+**Cost.** Creating a token takes 10 s while a node is down. They count from the commit, so that the answer comes within the command's 15 s. Revoking doesn't wait.
 
 **Test.** `TokenRoutesTest.aNodeThatHasNotHeardOfANewTokenDoesNotCallItWrong`.

@@ -115,16 +115,17 @@ public final class TokenRoutes {
         TokenRequests.Create create = new TokenRequests.Create(
                 name, role, advertiserId, sha256, call.caller().name());
         return node.ask(ShardId.CONTROL, create)
-                .thenCompose(token -> tellAllNodes()
-                        .thenCompose(this::outlast)
+                .thenCompose(token -> tellOrOutlastAllNodes()
                         .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token), unreached)));
     }
 
     /** A sender gives up on 401, so nobody gets the secret while a node that missed it would give that answer. */
-    private CompletableFuture<List<Integer>> outlast(List<Integer> unreached) {
-        return unreached.isEmpty()
-                ? CompletableFuture.completedFuture(unreached)
-                : cache.awaitOthersDoubt().thenApply(_ -> unreached);
+    private CompletableFuture<List<Integer>> tellOrOutlastAllNodes() {
+        CompletableFuture<?> doubted = cache.awaitOthersDoubt();
+        return tellAllNodes()
+                .thenCompose(unreached -> unreached.isEmpty()
+                        ? CompletableFuture.completedFuture(unreached)
+                        : doubted.thenApply(_ -> unreached));
     }
 
     private CompletableFuture<RevokedToken> revoke(Call call) {
