@@ -15,6 +15,8 @@ that has committed less than it has, which holds before `upgrade finish` too. Th
 
 **What the first fix missed.** The independent check of it, made by a model, found two bugs. Survivors that had a leader never applied, so the empty cluster took all requests by its later term; a replica now
 applies when it hears of a later leader. And a sound cluster shut out its own nodes, since 62b83da lets a node keep an earlier cluster's list; the logs must now differ too. Each has its case in the test.
+A third: before `upgrade finish`, a restarted survivor with no checkpoint had a commit index of 0, and was still deleted. Its log's length counts there now. That leaves, in format version 1 only, an empty cluster
+that has run for longer than the real one, and a returning founder that is given the empty checkpoint.
 
 **Wrong guesses.** The commit index seemed the measure of a history, but after a restart it is only the checkpoint's. Stopping both sides would let one stray node stop the real cluster. Preventing the
 founding is not possible: the new machines hold nothing that names the added nodes. So the empty cluster serves until a survivor reaches it.

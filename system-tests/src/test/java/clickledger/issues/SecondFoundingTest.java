@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.LocalDisk;
@@ -14,6 +15,7 @@ import clickledger.contract.ManualCluster;
 import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,13 +73,9 @@ class SecondFoundingTest {
 
     @Test
     void itAlsoStopsIfTheSurvivorsHaveALeader() throws Exception {
-        Path directory = folder.resolve("cluster");
-        Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
-        LocalCluster local = LocalCluster.create(directory, Ports.free(), new LocalCluster.Shape(1, NOON, small));
+        LocalCluster local = oneFounder();
         try (ManualCluster cluster = new ManualCluster(local, NOON)) {
-            Command.run(directory, "nodes", "add", "--no-wait").succeeded();
-            Command.run(directory, "nodes", "add").succeeded();
-            cluster.store("/v1/clicks", clicks(0));
+            growAndClick(cluster);
             local.node(1).kill();
             eventually()
                     .until(() -> cluster.node(2).post("/v1/clicks", clicks(1)).status() == 200);
@@ -91,6 +89,58 @@ class SecondFoundingTest {
             eventually()
                     .until(() ->
                             cluster.node(2).post("/v1/clicks", clicks(0)).text().contains("\"duplicate\":3"));
+        }
+    }
+
+    /** An application can't name its founding then, so the empty cluster goes on. */
+    @Test
+    void inFormatVersion1ASurvivorWithNoCheckpointKeepsItsLogs() throws Exception {
+        LocalCluster local = oneFounder();
+        ClusterDefinition newest = local.node(1).config().definition();
+        new ClusterDefinition(
+                        newest.spec(),
+                        newest.replicas(),
+                        newest.founders(),
+                        newest.adminTokenSha256(),
+                        newest.local(),
+                        newest.settings(),
+                        null,
+                        1)
+                .write(local.node(1).configDir());
+        try (ManualCluster cluster = new ManualCluster(local, NOON)) {
+            growAndClick(cluster);
+            local.kill();
+            startAsCreated(local.node(1));
+            eventually().until(() -> LocalCluster.isReady(local.node(1)));
+
+            local.node(2).start(Launch.PLAIN);
+            eventually().until(() -> Files.readString(local.node(2).logFile()).matches("(?s).*(is kept|is deleted).*"));
+            local.node(1).kill();
+            local.node(3).start(Launch.PLAIN);
+
+            assertThat(Files.readString(local.node(2).logFile())).doesNotContain("is deleted");
+            eventually()
+                    .ignoreExceptions()
+                    .until(() ->
+                            cluster.node(2).post("/v1/clicks", clicks(0)).text().contains("\"duplicate\":3"));
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a confirmed click, sent again")
+    void anEmptyClusterThatMeetsNoSurvivorConfirmsNothing() throws IOException {
+        LocalCluster local = oneFounder();
+        try (ManualCluster cluster = new ManualCluster(local, NOON)) {
+            growAndClick(cluster);
+            local.kill();
+            startAsCreated(local.node(1));
+            eventually().until(() -> LocalCluster.isReady(local.node(1)));
+
+            assertThat(cluster.store("/v1/clicks", clicks(0))
+                            .required("accepted")
+                            .asInt())
+                    .as("a confirmed click, sent again")
+                    .isZero();
         }
     }
 
@@ -108,6 +158,17 @@ class SecondFoundingTest {
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(cluster.node(3).get("/v1/periods").status()).isEqualTo(200);
         }
+    }
+
+    private LocalCluster oneFounder() throws IOException {
+        Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
+        return LocalCluster.create(folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(1, NOON, small));
+    }
+
+    private static void growAndClick(ManualCluster cluster) {
+        Command.run(cluster.local().directory(), "nodes", "add", "--no-wait").succeeded();
+        Command.run(cluster.local().directory(), "nodes", "add").succeeded();
+        cluster.store("/v1/clicks", clicks(0));
     }
 
     private static void signalSurvivors(LocalCluster local, String signal) throws IOException, InterruptedException {

@@ -7,6 +7,8 @@ import clickledger.raft.MemberId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps two foundings of one cluster apart. If all founders lose their folders, their new machines found an empty cluster with the
@@ -14,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * and the node with the shorter history stops serving. It runs on the node's loop.
  */
 final class Lineage {
+    private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
+
     private final HostServices services;
     private final RaftMember member;
+    private boolean hasWarned;
 
     Lineage(HostServices services, RaftMember member) {
         this.services = services;
@@ -23,7 +28,7 @@ final class Lineage {
     }
 
     Membership.Apply application() {
-        return new Membership.Apply(member.self(), services.peers().directory().formatVersion() < 2 ? null : own());
+        return new Membership.Apply(member.self(), namesFounding() ? own() : null);
     }
 
     /** Two foundings that both have a leader would never meet otherwise, and the later would get all requests. */
@@ -47,8 +52,24 @@ final class Lineage {
             giveWayIfShorterThan(other);
             return false;
         }
-        return ruling.standing() != Membership.Standing.UNWANTED
-                || ruling.commitIndex() >= member.log().commitIndex();
+        // After a restart the commit index is only the checkpoint's, and format version 1 has no other guard.
+        long reached =
+                namesFounding() ? member.log().commitIndex() : member.log().lastIndex();
+        if (ruling.standing() != Membership.Standing.UNWANTED || ruling.commitIndex() >= reached) {
+            return true;
+        }
+        if (!hasWarned) {
+            hasWarned = true;
+            LOG.info(
+                    "{} is kept here until its leader, which doesn't want it, has reached entry {}",
+                    member.shard(),
+                    reached);
+        }
+        return false;
+    }
+
+    private boolean namesFounding() {
+        return services.peers().directory().formatVersion() >= 2;
     }
 
     /** The lists alone prove nothing: format version 1 let a node keep one that an earlier cluster had left in its folder. */
