@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +42,7 @@ public final class FeedCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (ClickLedgerClient client = Downloads.open(cluster);
-                FeedFile file = FeedFile.open(path)) {
+                FeedFile file = FeedFile.open(path, cursor -> pageAfter(client, cursor))) {
             catchUp(client, file);
             while (follow) {
                 Thread.sleep(PAUSE);
@@ -51,15 +52,18 @@ public final class FeedCommand implements Callable<Integer> {
         return 0;
     }
 
+    private static JsonNode pageAfter(ClickLedgerClient client, @Nullable String cursor) {
+        return client.get(QueryString.of("/v1/feed")
+                .with("limit", PAGE_ENTRIES)
+                .with("cursor", cursor == null ? null : FeedCursor.shortened(cursor))
+                .text());
+    }
+
     private void catchUp(ClickLedgerClient client, FeedFile file) throws IOException {
         long entries = 0;
         JsonNode page;
         do {
-            String cursor = file.cursor();
-            page = client.get(QueryString.of("/v1/feed")
-                    .with("limit", PAGE_ENTRIES)
-                    .with("cursor", cursor == null ? null : FeedCursor.shortened(cursor))
-                    .text());
+            page = pageAfter(client, file.cursor());
             file.append(page);
             entries += page.get("entries").size();
         } while (!page.get("caught_up").booleanValue());

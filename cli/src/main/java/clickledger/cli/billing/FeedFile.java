@@ -16,7 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,12 +34,19 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class FeedFile implements AutoCloseable {
     private static final String ENTRY_START = "{\"entry_id\":";
+    private static final Pattern ENTRY_ID = Pattern.compile("\"entry_id\":\"([^\"{\0]+)\"");
     private static final int CHECKED_BYTES = 1024;
 
     private final Path file;
     private final Path markFile;
+    private final Pages pages;
     private Opened opened;
     private Mark mark;
+
+    /** The feed. */
+    interface Pages {
+        JsonNode after(@Nullable String cursor);
+    }
 
     /**
      * @param checksum of the last bytes before the mark, to tell this file from another; may be left out
@@ -78,19 +88,21 @@ final class FeedFile implements AutoCloseable {
             }
         }
 
-        /** Only what an interrupted {@link #append} can leave may be cut off. A power loss may turn some of it into NULs. */
-        boolean hasOnlyOnePageAfter(long start) throws IOException {
+        /** Null unless it looks like what an interrupted {@link #append} leaves. A power loss may turn some of it into NULs. */
+        @Nullable Set<String> entryIdsOfPageAt(long start) throws IOException {
             // Not closed, since closing any channel of a file ends this process's lock on it.
             BufferedReader tail = new BufferedReader(Channels.newReader(reader.position(start), ISO_8859_1));
+            Set<String> ids = new HashSet<>();
             int lines = 0;
             for (String line = tail.readLine(); line != null; line = tail.readLine()) {
                 String written = line.split("\0", 2)[0];
                 if (++lines > FeedCommand.PAGE_ENTRIES
                         || !(written.startsWith(ENTRY_START) || ENTRY_START.startsWith(written))) {
-                    return false;
+                    return null;
                 }
+                ENTRY_ID.matcher(line).results().forEach(id -> ids.add(id.group(1)));
             }
-            return true;
+            return ids;
         }
 
         long checksumAt(long end) throws IOException {
@@ -121,15 +133,16 @@ final class FeedFile implements AutoCloseable {
         }
     }
 
-    private FeedFile(Path file) throws IOException {
+    private FeedFile(Path file, Pages pages) throws IOException {
+        this.pages = pages;
         this.file = file;
         markFile = file.toAbsolutePath().resolveSibling(file.getFileName() + ".cursor");
         mark = new Mark(null, 0, null, null);
         opened = Opened.at(file);
     }
 
-    static FeedFile open(Path file) throws IOException {
-        FeedFile feed = new FeedFile(file);
+    static FeedFile open(Path file, Pages pages) throws IOException {
+        FeedFile feed = new FeedFile(file, pages);
         try {
             feed.resume();
             return feed;
@@ -205,10 +218,8 @@ final class FeedFile implements AutoCloseable {
         } else {
             boolean sameFile =
                     mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == opened.checksumAt(mark.bytes());
-            // With no bytes to check, only its key tells the file from one whose entries won't come again.
-            boolean mayBeUnfinished =
-                    mark.bytes() > 0 ? writing != null || isOfEarlierRelease : writing != null && isOpened(writing);
-            if (!sameFile || (size > mark.bytes() && !(mayBeUnfinished && opened.hasOnlyOnePageAfter(mark.bytes())))) {
+            boolean mayBeUnfinished = writing != null || isOfEarlierRelease;
+            if (!sameFile || (size > mark.bytes() && !(mayBeUnfinished && comesAgain(opened, mark.bytes())))) {
                 throw changedByAnother();
             }
             opened.cutTo(mark.bytes());
@@ -216,14 +227,28 @@ final class FeedFile implements AutoCloseable {
         moveMark(mark.cursor());
     }
 
-    private boolean isUntouched(Writing writing) throws IOException {
-        return !writing.begun()
-                && isOpened(writing)
-                && (writing.modifiedMs() == null || writing.modifiedMs() == modifiedMs());
+    /** Whether a file ends in one page, and the feed has all its entries after the cursor. Nothing else may be cut off. */
+    private boolean comesAgain(Opened cut, long from) throws IOException {
+        long size = cut.writer.size();
+        Set<String> missing = cut.entryIdsOfPageAt(from);
+        if (missing == null) {
+            return false;
+        }
+        String cursor = mark.cursor();
+        boolean caughtUp = false;
+        while (!missing.isEmpty() && !caughtUp) {
+            JsonNode page = pages.after(cursor);
+            page.get("entries").forEach(entry -> missing.remove(entry.get("entry_id").stringValue()));
+            cursor = page.get("next_cursor").stringValue();
+            caughtUp = page.get("caught_up").booleanValue();
+        }
+        return missing.isEmpty() && cut.writer.size() == size;
     }
 
-    private boolean isOpened(Writing writing) {
-        return writing.fileKey().equals(String.valueOf(opened.key));
+    private boolean isUntouched(Writing writing) throws IOException {
+        return !writing.begun()
+                && writing.fileKey().equals(String.valueOf(opened.key))
+                && (writing.modifiedMs() == null || writing.modifiedMs() == modifiedMs());
     }
 
     /** It is 0 if the file was renamed a moment ago, which its key shows. */
@@ -241,7 +266,7 @@ final class FeedFile implements AutoCloseable {
                         && Files.size(sibling) >= Math.max(writing.from(), writing.begun() ? 1 : 0)) {
                     try (Opened renamed = Opened.at(sibling)) {
                         if (Objects.equals(mark.checksum(), renamed.checksumAt(writing.from()))
-                                && renamed.hasOnlyOnePageAfter(writing.from())) {
+                                && comesAgain(renamed, writing.from())) {
                             renamed.cutTo(writing.from());
                             return;
                         }
@@ -285,7 +310,7 @@ final class FeedFile implements AutoCloseable {
     private IOException changedByAnother() {
         return new IOException(
                 "something else has changed " + file + ", so it is left as it is; to go on in a new file,"
-                        + " move it away and set bytes to 0 in " + markFile);
+                        + " move it away and set bytes to 0 in " + markFile + ". Entries past its first " + mark.bytes() + " bytes may then come again");
     }
 
     private static @Nullable Object keyOf(Path file) throws IOException {

@@ -23,18 +23,18 @@ class FeedFileTest {
     @BeforeEach
     void writeOneEntry(@TempDir Path folder) throws IOException {
         file = folder.resolve("entries.ndjson");
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             feed.append(page("1"));
         }
     }
 
     @Test
     void goesOnAtTheStartOfAFileThatWasEmptied() throws IOException {
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             Files.write(file, new byte[0]);
             feed.append(page("2"));
         }
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             assertThat(feed.cursor()).isEqualTo("after 2");
             feed.append(page("3"));
         }
@@ -45,14 +45,14 @@ class FeedFileTest {
     @ValueSource(booleans = {true, false})
     void goesOnInANewFileAfterARename(boolean createdForIt) throws IOException {
         Path rotated = file.resolveSibling("entries.1");
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             Files.move(file, rotated);
             if (createdForIt) {
                 Files.createFile(file);
             }
             feed.append(page("2"));
         }
-        FeedFile.open(file).close();
+        open(file).close();
         assertThat(Files.readString(rotated)).isEqualTo(line("1"));
         assertThat(Files.readString(file)).isEqualTo(line("2"));
     }
@@ -60,18 +60,18 @@ class FeedFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"{\"entry_id\":\"2\"}\n{\"ent", "{\"entry_id\":\"2\0\0\0", "\0\0\0"})
     void cutsOffWhatACrashLeft(String tail) throws IOException {
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             crashAfterWriting(feed, "2");
         }
         Files.writeString(file, line("1") + tail);
-        FeedFile.open(file).close();
+        open(file).close();
         assertThat(Files.readString(file)).isEqualTo(line("1"));
 
         // An earlier release's mark doesn't say whether a page was under way.
         Path mark = file.resolveSibling("entries.ndjson.cursor");
         Files.writeString(mark, Files.readString(mark).replace(",\"writing\":null", ""));
         Files.writeString(file, tail, APPEND);
-        FeedFile.open(file).close();
+        open(file).close();
         assertThat(Files.readString(file)).isEqualTo(line("1"));
     }
 
@@ -79,7 +79,7 @@ class FeedFileTest {
     void leavesAloneEntriesThatWereJoinedOnWithNoCrash() throws IOException {
         Files.writeString(file, line("0"), APPEND);
 
-        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
+        assertThatThrownBy(() -> open(file).close()).hasMessageContaining("something else has changed");
         assertThat(Files.readString(file)).isEqualTo(line("1") + line("0"));
     }
 
@@ -87,7 +87,7 @@ class FeedFileTest {
     @ValueSource(booleans = {true, false})
     void leavesAloneARotatedFileThatIsPutBack(boolean afterACrash) throws IOException {
         Path rotated = file.resolveSibling("entries.1");
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             Files.move(file, rotated);
             feed.append(JsonMapper.shared().readTree("{\"entries\": [], \"next_cursor\": \"after 1\"}"));
             if (afterACrash) {
@@ -96,7 +96,7 @@ class FeedFileTest {
         }
         Files.move(rotated, file, REPLACE_EXISTING);
 
-        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
+        assertThatThrownBy(() -> open(file).close()).hasMessageContaining("something else has changed");
         assertThat(Files.readString(file)).isEqualTo(line("1"));
     }
 
@@ -104,18 +104,18 @@ class FeedFileTest {
     void aMarkThatWasWrittenByHandEmptiesNoFile() throws IOException {
         Files.writeString(file.resolveSibling("entries.ndjson.cursor"), "{\"cursor\": \"after 1\", \"bytes\": 0}");
 
-        assertThatThrownBy(() -> FeedFile.open(file).close()).hasMessageContaining("something else has changed");
+        assertThatThrownBy(() -> open(file).close()).hasMessageContaining("something else has changed");
         assertThat(Files.readString(file)).isEqualTo(line("1"));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"{\"entry_id\":\"1\"}\nmy notes\n", "{\"entry_id\":\"8\"}\n{\"entry_id\":\"9\"}\n"})
     void leavesAloneWhatItDidNotWrite(String content) throws IOException {
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             Files.writeString(file, content);
             assertThatThrownBy(() -> feed.append(page("2"))).hasMessageContaining("something else has changed");
         }
-        assertThatThrownBy(() -> FeedFile.open(file)).hasMessageContaining("something else has changed");
+        assertThatThrownBy(() -> open(file)).hasMessageContaining("something else has changed");
         assertThat(Files.readString(file)).isEqualTo(content);
     }
 
@@ -123,7 +123,7 @@ class FeedFileTest {
     @ValueSource(booleans = {true, false})
     void cutsOffWhatACrashLeftInAFileThatWasRenamedSince(boolean inItsFirstPage) throws IOException {
         Path rotated = file.resolveSibling("entries.1");
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             if (inItsFirstPage) {
                 Files.delete(file);
             }
@@ -131,7 +131,7 @@ class FeedFileTest {
         }
         Files.move(file, rotated);
 
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             assertThat(feed.cursor()).isEqualTo("after 1");
             feed.append(page("2"));
         }
@@ -141,25 +141,25 @@ class FeedFileTest {
 
     @Test
     void saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash() throws IOException {
-        try (FeedFile feed = FeedFile.open(file)) {
+        try (FeedFile feed = open(file)) {
             crashAfterWriting(feed, "2");
         }
         Files.move(file, Files.createDirectory(file.resolveSibling("old")).resolve("entries.1"));
 
-        assertThatThrownBy(() -> FeedFile.open(file))
+        assertThatThrownBy(() -> open(file))
                 .hasMessageContaining("first " + line("1").length() + " bytes");
     }
 
     @Test
     void saysWhereToCutACopyThatWasTakenAfterACrashInTheFirstPage(@TempDir Path folder) throws IOException {
         Path fresh = folder.resolve("entries");
-        try (FeedFile feed = FeedFile.open(fresh)) {
+        try (FeedFile feed = open(fresh)) {
             crashAfterWriting(feed, "1");
         }
         Files.copy(fresh, folder.resolve("entries.1"));
         Files.write(fresh, new byte[0]);
 
-        assertThatThrownBy(() -> FeedFile.open(fresh).close()).hasMessageContaining("first 0 bytes");
+        assertThatThrownBy(() -> open(fresh).close()).hasMessageContaining("first 0 bytes");
     }
 
     @Test
@@ -168,7 +168,7 @@ class FeedFileTest {
         Files.copy(fresh, folder.resolve("entries.1"));
         Files.write(fresh, new byte[0]);
 
-        assertThatThrownBy(() -> FeedFile.open(fresh).close()).hasMessageContaining("first 0 bytes");
+        assertThatThrownBy(() -> open(fresh).close()).hasMessageContaining("first 0 bytes");
     }
 
     @ParameterizedTest
@@ -176,18 +176,66 @@ class FeedFileTest {
     void goesOnAfterACrashAtTheFirstByteWithNoRotation(String written, @TempDir Path folder) throws IOException {
         Path fresh = crashAtTheFirstByte(folder, written);
 
-        try (FeedFile feed = FeedFile.open(fresh)) {
+        try (FeedFile feed = open(fresh)) {
             feed.append(page("1"));
         }
 
         assertThat(Files.readString(fresh)).isEqualTo(line("1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{\"ent", "{\"entry_id\":\"2", "{\"entry_id\":\"2\"}\n"})
+    void leavesAloneEntriesThatWereJoinedOnAfterACrash(String left) throws IOException {
+        try (FeedFile feed = open(file)) {
+            crashAfterWriting(feed, "2");
+        }
+        String joined = line("1") + left + line("0");
+        Files.writeString(file, joined);
+
+        assertThatThrownBy(() -> open(file).close())
+                .hasMessageContaining("something else has changed")
+                .hasMessageContaining("past its first " + line("1").length() + " bytes may then come again");
+        assertThat(Files.readString(file)).isEqualTo(joined);
+    }
+
+    @Test
+    void leavesAloneARotatedFileThatHasTheKeyOfADeletedOne() throws IOException {
+        try (FeedFile feed = open(file)) {
+            Files.delete(file);
+            crashAfterWriting(feed, "2");
+        }
+        Path unpacked = Files.writeString(Files.move(file, file.resolveSibling("entries.1")), line("1"));
+
+        assertThatThrownBy(() -> open(file).close()).hasMessageContaining("was taken away");
+        assertThat(Files.readString(unpacked)).isEqualTo(line("1"));
+    }
+
+    @Test
+    void cutsOffAFirstPageThatAnEarlierReleaseLeft() throws IOException {
+        Files.writeString(
+                file.resolveSibling("entries.ndjson.cursor"), "{\"cursor\":\"after 1\",\"bytes\":0,\"checksum\":0}");
+        Files.writeString(file, line("3") + line("2") + "{\"ent");
+
+        try (FeedFile feed = open(file)) {
+            feed.append(page("2"));
+        }
+
+        assertThat(Files.readString(file)).isEqualTo(line("2"));
+    }
+
+    /** Its feed has the entries 1 to 3, one to a page. */
+    private static FeedFile open(Path file) throws IOException {
+        return FeedFile.open(file, cursor -> {
+            int next = cursor == null ? 1 : Integer.parseInt(cursor.substring("after ".length())) + 1;
+            return page(Integer.toString(next)).asObject().put("caught_up", next == 3);
+        });
+    }
+
     /** Leaves a file and its mark as they are just before or after the first byte is stored. */
     private static Path crashAtTheFirstByte(Path folder, String written) throws IOException {
         FileTime created = FileTime.fromMillis(1_000_000);
         Path fresh = Files.setLastModifiedTime(Files.createFile(folder.resolve("entries")), created);
-        try (FeedFile feed = FeedFile.open(fresh)) {
+        try (FeedFile feed = open(fresh)) {
             crashAfterWriting(feed, "1");
         }
         Path mark = folder.resolve("entries.cursor");
