@@ -6,11 +6,12 @@
 
 **Cause.** The commands send an `Idempotency-Key`, and the console didn't. Without one, the same terms find no rule that was retracted.
 
-**Fix.** The key is the number of the token's rules over the same times that have failed or were retracted. The node joins it with the token and the terms. So all tries share it until their rule has ended, and a rule can
-still be applied again on purpose.
+**Fix.** The console numbers its keys from 0, and the node joins a key with the token and the terms. If the answer is a rule that had already ended, the console takes the next key. So all tries share a key until their rule has ended,
+and a rule can still be applied again on purpose.
 
-A random key for each form would not reach another node's page. Counting only rules with equal terms would need the console to compare them just as the node does, or a retracted rule could never be applied again.
+A random key for each form would not reach another node's page. A first fix counted the token's ended rules over the same times. The independent check of the fixes, made by a model, retracted another such rule between two tries, and their keys differed.
+Counting only rules with equal terms would need the console to compare them just as the node does.
 
-**Left.** If the same token's other rule over the very same times ends between two tries, their keys differ.
+**Cost.** One more request, and audit entry, for each time that the same rule has ended before.
 
-**Test.** `ConsoleTruthTest.aLateTryBringsNoRetractedRuleBack`.
+**Tests.** `ConsoleTruthTest.aLateTryBringsNoRetractedRuleBack` and `aLateTryFindsItsRuleThoughAnotherWasRetractedMeanwhile`.

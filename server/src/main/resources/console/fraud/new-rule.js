@@ -136,6 +136,19 @@ async function preview(criteria, signal) {
 }
 
 /**
+ * Takes the first key whose rule hasn't ended, so all tries share it, from any node's page. The node adds the token and the terms.
+ * @param {Api.Criteria} criteria
+ * @param {Api.Rule[]} ended
+ */
+async function create(criteria, ended) {
+  for (let key = 0; ; key++) {
+    /** @type {Api.Rule} */
+    const rule = await write("/v1/rules", criteria, { "Idempotency-Key": `console-${key}` });
+    if (!ended.some((old) => old.rule_id === rule.rule_id)) return rule;
+  }
+}
+
+/**
  * @param {Api.Criteria} criteria
  * @param {Api.Preview} touched
  * @param {AbortSignal} signal
@@ -150,10 +163,7 @@ async function apply(criteria, touched, signal) {
     ` ${session().billing.currency}, and matching clicks that arrive later. It can be retracted whole.`,
   ];
   if (!(await confirmed(signal, "Apply the rule", consequence))) return null;
-  // All tries share the key, from any node's page, until their rule has ended. The node adds the token and the terms.
-  const key = `console-${earlier.filter(hasEnded).length}`;
-  /** @type {Api.Rule} */
-  const rule = await write("/v1/rules", criteria, { "Idempotency-Key": key });
+  const rule = await create(criteria, earlier.filter(hasEnded));
   if (!signal.aborted) go(href(path`/rules/${rule.rule_id}`));
   return null;
 }

@@ -382,6 +382,36 @@ class ConsoleTruthTest {
     @Test
     void aLateTryBringsNoRetractedRuleBack() {
         storeClicks(150, "late-try");
+        applyWithNoAnswer(150);
+        applyInThePage(150);
+        retractInThePage();
+
+        sendTheHeldTry();
+
+        browser.seesIn("body", "The late try found it retracted");
+        applyInThePage(150);
+        browser.sees("Clicks voided 1", "Retract this rule");
+    }
+
+    @Test
+    void aLateTryFindsItsRuleThoughAnotherWasRetractedMeanwhile() {
+        storeClicks(151, "wrong-rule");
+        storeClicks(152, "right-rule");
+        applyInThePage(151);
+        browser.sees("Clicks voided 1");
+        browser.script("sessionStorage.wrong = location.hash");
+        applyWithNoAnswer(152);
+        browser.script("location.hash = sessionStorage.wrong");
+        retractInThePage();
+        applyInThePage(152);
+        retractInThePage();
+
+        sendTheHeldTry();
+
+        browser.seesIn("body", "The late try found it retracted");
+    }
+
+    private static void applyWithNoAnswer(long advertiser) {
         browser.script("""
                 const real = window.real = fetch;
                 window.fetch = async (url, request) => {
@@ -389,23 +419,23 @@ class ConsoleTruthTest {
                     sessionStorage.held = JSON.stringify({method: 'POST', headers: request.headers, body: request.body});
                     throw new TypeError('no answer');
                 }""");
-        applyInThePage(150);
+        applyInThePage(advertiser);
         browser.sees("It is safe to try again");
         browser.reload();
-        applyInThePage(150);
+    }
+
+    private static void retractInThePage() {
         browser.sees("Clicks voided 1");
         browser.click("Retract this rule");
         browser.click("Retract the rule");
         browser.sees("All its voids are withdrawn");
+    }
 
+    private static void sendTheHeldTry() {
         browser.script("""
                 fetch('/v1/rules', JSON.parse(sessionStorage.held))
                     .then((answer) => answer.json())
                     .then((rule) => document.body.append(`The late try found it ${rule.state}`))""");
-
-        browser.seesIn("body", "The late try found it retracted");
-        applyInThePage(150);
-        browser.sees("Clicks voided 1", "Retract this rule");
     }
 
     private static void applyInThePage(long advertiser) {
