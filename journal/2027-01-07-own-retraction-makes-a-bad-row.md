@@ -6,9 +6,11 @@
 
 **Cause.** The repeat of a withdrawn void is answered `retracted`, and the command took that for a void that was meant to stand.
 
-**Fix.** Such a row is a duplicate if a row below it retracts the same verdict. Its report waits for the end of the file, or for 50,000 more rows, so it doesn't depend on how soon the answer comes.
-The command never has more rows unanswered, so this covers every lost answer.
+**Fix.** Such a row is a duplicate if a row below it retracts the same verdict. Its report waits for the end of the file, so it doesn't depend on how soon the answer comes.
 
-**Left.** If a whole file is sent again, a void whose retraction is over 50,000 rows below it, or in another file, is still reported as retracted, which is true. Waiting for every row would take memory without bound.
+A first fix compared the rows' own verdict ids, and waited for only 50,000 rows. A second check showed that it missed a retraction with no time, or far below. Now the click's story says which voids a retraction stands for.
+For the same reason, the repeat of a retraction with no time was told "no void". It is now a duplicate.
 
-**Test.** `VoidFilesTest.aFileThatRetractsItsOwnVoidsCanBeSentAgain`.
+**Left.** At most 50,000 such voids wait, to bound the memory. One beyond that whose retraction has not been read yet, or one that another file retracts, is still reported as retracted, which is true.
+
+**Tests.** In `VoidFilesTest`: `aFileThatRetractsItsOwnVoidsCanBeSentAgain`, `aFileThatRetractsItsVoidWithNoTimeCanBeSentAgain`, `aFileThatRetractsAVoidFromFarAboveCanBeSentAgain` and `aFileThatWasCutDownToItsIdsCanBeRetractedAgain`.

@@ -60,6 +60,7 @@ class VoidFilesTest {
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 17, "rotated");
         storeAt(NOW, 18, "handed-over");
+        storeAt(NOW, 190, "timeless", "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
         storeAt(NOW, 116, "suspect");
@@ -242,6 +243,36 @@ class VoidFilesTest {
         run("void", "--retract", stems.get(0), file, second).succeeded();
         assertThat(clicksOf(18)).isOne();
         run("void", "--retract", file, second).succeeded();
+    }
+
+    @Test
+    void aFileThatRetractsItsVoidWithNoTimeCanBeSentAgain() throws IOException {
+        String file = file("timeless.csv", "click_id,event_time,action", "timeless," + NOW + ",void", "timeless,,retract");
+        run("void", file).succeeded();
+
+        assertThat(run("void", file).succeeded().out()).contains("0 accepted, 2 duplicate, 0 bad");
+    }
+
+    @Test
+    void aFileThatWasCutDownToItsIdsCanBeRetractedAgain() throws IOException {
+        run("void", file("cut-down.csv", "click_id,event_time", "cut-down," + NOW)).succeeded();
+        String file = file("cut-down.csv", "click_id", "cut-down");
+        run("void", "--retract", file).succeeded();
+
+        assertThat(run("void", "--retract", file).succeeded().out()).contains("0 accepted, 1 duplicate, 0 bad");
+    }
+
+    /** The rows between are a listing's duplicates, which aren't sent. */
+    @Test
+    void aFileThatRetractsAVoidFromFarAboveCanBeSentAgain() throws IOException {
+        String file = file(
+                "far.csv",
+                "click_id,action,status,received_at",
+                "far-above,void,accepted," + NOW,
+                ("other,void,duplicate," + NOW + "\n").repeat(60_000) + "far-above,retract,accepted," + NOW);
+        run("void", file).succeeded();
+
+        assertThat(run("void", file).succeeded().out()).contains("0 accepted, 60,002 duplicate, 0 bad");
     }
 
     /** The cluster gets the same requests when an answer is lost. */

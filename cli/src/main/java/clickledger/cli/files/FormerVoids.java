@@ -9,7 +9,6 @@ import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -28,40 +27,40 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     private static final int NOT_FOUND = 404;
 
     /**
-     * Voids that are not retracted.
+     * The voids on a click.
      *
-     * @param own the ids of the file's
-     * @param otherTokens the names of the other tokens that gave one from the file's path
+     * @param own the ids of the file's that stand
+     * @param withdrawn the ids of the file's that are retracted
+     * @param otherTokens the names of the other tokens that gave one from the file's path that stands
      */
-    record Standing(List<String> own, List<String> otherTokens) {}
+    record Standing(List<String> own, List<String> withdrawn, List<String> otherTokens) {}
 
     /** It blocks. */
     Standing of(Verdict row) {
-        Map<Boolean, List<JsonNode>> byOwn =
-                standing(row).stream().collect(Collectors.partitioningBy(verdict -> hasIdFrom(ids, verdict)));
-        return new Standing(
-                byOwn.getOrDefault(true, List.of()).stream()
-                        .map(FormerVoids::idOf)
-                        .distinct()
-                        .toList(),
-                byOwn.getOrDefault(false, List.of()).stream()
-                        .map(FormerVoids::authorOf)
-                        .toList());
-    }
-
-    private List<JsonNode> standing(Verdict row) {
         JsonNode story = storyOfClickOf(row);
-        if (isAnothers(story, row)) {
-            return List.of();
-        }
         Set<String> retracted = story.path("verdicts")
                 .valueStream()
                 .filter(verdict -> !isVoid(verdict))
                 .map(FormerVoids::idOf)
                 .collect(Collectors.toSet());
+        List<JsonNode> voids = voidsFromPath(story, row);
+        List<String> own = voids.stream().filter(verdict -> hasIdFrom(ids, verdict)).map(FormerVoids::idOf).distinct().toList();
+        return new Standing(
+                own.stream().filter(id -> !retracted.contains(id)).toList(),
+                own.stream().filter(retracted::contains).toList(),
+                voids.stream()
+                        .filter(verdict -> !hasIdFrom(ids, verdict) && !retracted.contains(idOf(verdict)))
+                        .map(FormerVoids::authorOf)
+                        .toList());
+    }
+
+    private List<JsonNode> voidsFromPath(JsonNode story, Verdict row) {
+        if (isAnothers(story, row)) {
+            return List.of();
+        }
         return story.path("verdicts")
                 .valueStream()
-                .filter(verdict -> isVoid(verdict) && !retracted.contains(idOf(verdict)))
+                .filter(FormerVoids::isVoid)
                 .filter(verdict -> hasIdFrom(ids, verdict) || hasIdFrom(ids.under(authorOf(verdict)), verdict))
                 .filter(verdict -> row.advertiserId() == null
                         || advertiserOf(verdict) == null

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the rows of files, shows progress, and reports each bad row by file and line, in the order of the lines. */
+/** Sends the rows of files, shows progress, and reports each bad row by file and line, in the order of the lines, unless it waits for rows far below. */
 final class Upload<T> {
     /** What the rows are. */
     interface Kind<T> {
@@ -44,8 +44,8 @@ final class Upload<T> {
             return false;
         }
 
-        /** Asked of such a row once the rest of its file is submitted, or as many rows as can share its request. */
-        default boolean isRepeat(T item) {
+        /** Asked of such a row once the rest of its file is submitted, or too many such rows wait. It may block. */
+        default boolean isRepeat(ClickLedgerClient client, T item) {
             return false;
         }
     }
@@ -66,6 +66,10 @@ final class Upload<T> {
     private final Times times;
     private final Output output;
     private final Deque<Sent<T>> unsettled = new ArrayDeque<>();
+
+    /** Failures that a row below may yet explain. */
+    private final Deque<Sent<T>> doubtful = new ArrayDeque<>();
+
     private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
     private long rows;
     private long progressAtNs = System.nanoTime();
@@ -120,7 +124,7 @@ final class Upload<T> {
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }
-                        add(new Sent<>(file, line, item, submit(client, item)));
+                        add(client, new Sent<>(file, line, item, submit(client, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));
                     }
@@ -129,14 +133,14 @@ final class Upload<T> {
                 @Override
                 public void badRow(long line, String problem) {
                     Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-                    add(new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
+                    add(client, new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
                 }
             });
         } catch (IOException e) {
-            settle(0);
+            settle(client, 0);
             throw e instanceof FileSystemException ? e : new IOException(file + ": " + e.getMessage(), e);
         }
-        settle(0);
+        settle(client, 0);
     }
 
     private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, T item) {
@@ -150,18 +154,33 @@ final class Upload<T> {
         return UNSENT;
     }
 
-    private void add(Sent<T> sent) {
+    private void add(@Nullable ClickLedgerClient client, Sent<T> sent) {
         rows++;
         unsettled.add(sent);
-        settle(MAX_UNSETTLED);
+        settle(client, MAX_UNSETTLED);
     }
 
     /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
-    private void settle(int leave) {
+    private void settle(@Nullable ClickLedgerClient client, int leave) {
+        while (doubtful.size() > leave) {
+            report(client, doubtful.removeFirst());
+        }
         while (unsettled.size() > leave || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
             Sent<T> sent = unsettled.removeFirst();
+            if (kind.mayBeRepeat(sent.outcome().join())) {
+                doubtful.add(sent);
+            } else {
+                report(client, sent);
+            }
+            while (doubtful.size() > leave) {
+                report(client, doubtful.removeFirst());
+            }
+        }
+    }
+
+    private void report(@Nullable ClickLedgerClient client, Sent<T> sent) {
             Outcome outcome = sent.outcome().join();
-            if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {
+            if (client != null && sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(client, sent.item())) {
                 outcome = DUPLICATE;
             }
             counts.merge(outcome.status(), 1L, Long::sum);
@@ -174,7 +193,6 @@ final class Upload<T> {
                 output.progress(
                         "%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
             }
-        }
     }
 
     private boolean isKnown(Sent<T> sent) {

@@ -12,12 +12,11 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -65,8 +64,8 @@ public record VerdictFiles(
         private final Executor lookUps;
         private final Map<Path, VerdictIds> ids = new HashMap<>();
 
-        /** The stems and click ids of the rows that retract, in files that may also void. */
-        private final Set<List<String>> retracted = new HashSet<>();
+        /** The rows that retract, by stem and click id, in files that may also void. */
+        private final Map<List<String>, List<Verdict>> retracted = new HashMap<>();
 
         /** How often each verdict id and click id was retracted so far, in files that may also void. */
         private final Map<List<String>, Integer> retractions = new HashMap<>();
@@ -116,9 +115,7 @@ public record VerdictFiles(
                 id = ofFile.of(advertiserId, eventTime);
                 // A guess that finds no void must not be stored, or it would cancel the file's next void.
                 action = retracts ? Verdict.Action.RETRACT_IF_FOUND : action;
-                if (retracts && !retract) {
-                    retracted.add(List.of(ofFile.stem(), clickId));
-                } else if (retracted.contains(List.of(ofFile.stem(), clickId))) {
+                if (!retracts && retracted.containsKey(List.of(ofFile.stem(), clickId))) {
                     // Sent again, the file would withdraw this very void.
                     throw new BadRow(
                             "a row above retracts this click_id, which is for good; to void it again, give a verdict_id");
@@ -126,15 +123,13 @@ public record VerdictFiles(
             }
             String why = row.optionalText("reason");
             String publicWhy = row.optionalText("public_reason");
+            Verdict verdict = new Verdict(id, clickId, action, why != null ? why : reason, eventTime, advertiserId,
+                            publicWhy != null ? publicWhy : publicReason);
+            if (ofFile != null && retracts && !retract) {
+                retracted.computeIfAbsent(List.of(ofFile.stem(), clickId), _ -> new ArrayList<>(1)).add(verdict);
+            }
             return new Item(
-                    new Verdict(
-                            id,
-                            clickId,
-                            action,
-                            why != null ? why : reason,
-                            eventTime,
-                            advertiserId,
-                            publicWhy != null ? publicWhy : publicReason),
+                    verdict,
                     ofFile,
                     isListedDuplicate(row),
                     retractions.getOrDefault(List.of(id, clickId), 0));
@@ -147,8 +142,12 @@ public record VerdictFiles(
 
         /** A void that the file itself goes on to retract was not meant to stand. */
         @Override
-        public boolean isRepeat(Item item) {
-            return retractions.getOrDefault(keyOf(item.verdict()), 0) > item.retractionsAbove();
+        public boolean isRepeat(ClickLedgerClient client, Item item) {
+            Verdict verdict = item.verdict();
+            VerdictIds ofFile = item.ids();
+            return retractions.getOrDefault(keyOf(verdict), 0) > item.retractionsAbove()
+                    || (ofFile != null && retracted.getOrDefault(List.of(ofFile.stem(), verdict.clickId()), List.of()).stream()
+                            .anyMatch(row -> hasWithdrawn(new FormerVoids(client, ofFile), row, verdict)));
         }
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
@@ -219,6 +218,15 @@ public record VerdictFiles(
         }
     }
 
+    /** If that can't be told, the void is reported as retracted, which it is. */
+    private static boolean hasWithdrawn(FormerVoids former, Verdict retraction, Verdict given) {
+        try {
+            return former.of(retraction).withdrawn().contains(given.verdictId());
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
     private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar) {
         CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(soFar);
         try {
@@ -226,6 +234,9 @@ public record VerdictFiles(
                 return outcome;
             }
             FormerVoids.Standing standing = former.of(row);
+            if (!standing.withdrawn().isEmpty()) {
+                outcome = outcome.thenApply(own -> weightier(own, new Outcome(Outcome.Status.DUPLICATE, null, null)));
+            }
             outcome = retractAlso(former.client(), row, standing.own(), outcome);
             return standing.otherTokens().isEmpty()
                     ? outcome
