@@ -48,10 +48,21 @@ public final class Batch {
         }
         Builder part = new Builder(kind);
         for (int position : positions) {
-            int start = position == 0 ? 0 : lineEnds[position - 1];
+            int start = startOf(position);
             part.addJson(body, start, lineEnds[position] - start - 1);
         }
         return part.build().body;
+    }
+
+    /** Empty if the item has none. */
+    String clickIdAt(int position) {
+        return ClientJson.readOrMissing(Arrays.copyOfRange(body, startOf(position), lineEnds[position]))
+                .path("click_id")
+                .asString("");
+    }
+
+    private int startOf(int position) {
+        return position == 0 ? 0 : lineEnds[position - 1];
     }
 
     /** Collects items. It is empty again after {@link #build}, and is not thread-safe. */

@@ -8,14 +8,16 @@ import clickledger.client.http.Response;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. If a proxy finds it too large,
- * it goes in parts, one after another, which keeps its order.
+ * it goes in parts, one after another, which keeps the order of each click id.
  */
 final class Delivery extends Retried<BatchResult> {
     /** Nodes answer every write within 5 s of its last byte. */
@@ -29,6 +31,10 @@ final class Delivery extends Retried<BatchResult> {
     private final Batch batch;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
+
+    /** The click ids whose shards asked for a retry. They wait until all others have been in a part. */
+    private final Set<String> putOff = new HashSet<>();
+
     private int[] unconfirmed;
     private int[] sent = new int[0];
     private int itemsAtOnce = Batch.MAX_ITEMS;
@@ -49,7 +55,7 @@ final class Delivery extends Retried<BatchResult> {
     ApiRequest nextRequest() {
         requests++;
         sentNs = System.nanoTime();
-        sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : Arrays.copyOf(unconfirmed, itemsAtOnce);
+        sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : nextPart();
         return new ApiRequest("POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
     }
 
@@ -85,6 +91,18 @@ final class Delivery extends Retried<BatchResult> {
         finish();
     }
 
+    private int[] nextPart() {
+        int[] part = Arrays.stream(unconfirmed)
+                .filter(position -> putOff.isEmpty() || !putOff.contains(batch.clickIdAt(position)))
+                .limit(itemsAtOnce)
+                .toArray();
+        if (part.length > 0) {
+            return part;
+        }
+        putOff.clear();
+        return Arrays.copyOf(unconfirmed, itemsAtOnce);
+    }
+
     private void read(Response response) {
         int status = response.status();
         boolean mayPass = status >= 500 || status == 429 || status == 408;
@@ -102,6 +120,11 @@ final class Delivery extends Retried<BatchResult> {
                         Status.valueOf(item.required("status").asString().toUpperCase(Locale.ROOT)),
                         item.path("code").stringValue(null),
                         item.path("detail").stringValue(null));
+            }
+            if (sent.length < unconfirmed.length) {
+                Arrays.stream(sent)
+                        .filter(position -> outcomes[position].status() == Status.RETRY)
+                        .forEach(position -> putOff.add(batch.clickIdAt(position)));
             }
         } else if (mayPass) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));

@@ -93,6 +93,33 @@ class ProxyAnswersTest {
         }
     }
 
+    /** The shard of "late" is back by the second request, but its second item must wait for its first. */
+    @Test
+    void itemsOfASilentShardHoldUpNoOtherPart() throws IOException {
+        List<List<String>> parts = new CopyOnWriteArrayList<>();
+        try (StubNode proxy = new StubNode(request -> {
+                    if (request.clickIds().size() > 2) {
+                        return new Answer(413, "<html>Request Entity Too Large");
+                    }
+                    parts.add(request.clickIds());
+                    return parts.size() > 1 ? StubNode.ALL_ACCEPTED : new Answer(503, """
+                            {"accepted":0,"results":[{"index":0,"status":"retry"},{"index":1,"status":"retry"}]}""");
+                });
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+            for (String id : List.of("late", "later", "late", "a", "b")) {
+                byte[] json = ClientJson.encode(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
+                batch.addJson(json, 0, json.length);
+            }
+
+            assertThat(client.send(batch.build()).join().outcomes()).hasSize(5).allMatch(Outcome::confirmed);
+
+            assertThat(parts)
+                    .containsExactly(
+                            List.of("late", "later"), List.of("a", "b"), List.of("late", "later"), List.of("late"));
+        }
+    }
+
     @Test
     void aStrangersEmptyResultsConfirmNothing() throws IOException {
         try (StubNode stranger = StubNode.answering(new Answer(200, "{\"results\":[]}"));

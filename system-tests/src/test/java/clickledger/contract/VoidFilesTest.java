@@ -247,7 +247,8 @@ class VoidFilesTest {
 
     @Test
     void aFileThatRetractsItsVoidWithNoTimeCanBeSentAgain() throws IOException {
-        String file = file("timeless.csv", "click_id,event_time,action", "timeless," + NOW + ",void", "timeless,,retract");
+        String file =
+                file("timeless.csv", "click_id,event_time,action", "timeless," + NOW + ",void", "timeless,,retract");
         run("void", file).succeeded();
 
         assertThat(run("void", file).succeeded().out()).contains("0 accepted, 2 duplicate, 0 bad");
@@ -255,7 +256,8 @@ class VoidFilesTest {
 
     @Test
     void aFileThatWasCutDownToItsIdsCanBeRetractedAgain() throws IOException {
-        run("void", file("cut-down.csv", "click_id,event_time", "cut-down," + NOW)).succeeded();
+        run("void", file("cut-down.csv", "click_id,event_time", "cut-down," + NOW))
+                .succeeded();
         String file = file("cut-down.csv", "click_id", "cut-down");
         run("void", "--retract", file).succeeded();
 

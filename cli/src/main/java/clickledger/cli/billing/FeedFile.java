@@ -89,7 +89,8 @@ final class FeedFile implements AutoCloseable {
         }
 
         /** Null unless it looks like what an interrupted {@link #append} leaves. A power loss may turn some of it into NULs. */
-        @Nullable Set<String> entryIdsOfPageAt(long start) throws IOException {
+        @Nullable
+        Set<String> entryIdsOfPageAt(long start) throws IOException {
             // Not closed, since closing any channel of a file ends this process's lock on it.
             BufferedReader tail = new BufferedReader(Channels.newReader(reader.position(start), ISO_8859_1));
             Set<String> ids = new HashSet<>();
@@ -238,7 +239,8 @@ final class FeedFile implements AutoCloseable {
         boolean caughtUp = false;
         while (!missing.isEmpty() && !caughtUp) {
             JsonNode page = pages.after(cursor);
-            page.get("entries").forEach(entry -> missing.remove(entry.get("entry_id").stringValue()));
+            page.get("entries")
+                    .forEach(entry -> missing.remove(entry.get("entry_id").stringValue()));
             cursor = page.get("next_cursor").stringValue();
             caughtUp = page.get("caught_up").booleanValue();
         }
@@ -308,9 +310,9 @@ final class FeedFile implements AutoCloseable {
     }
 
     private IOException changedByAnother() {
-        return new IOException(
-                "something else has changed " + file + ", so it is left as it is; to go on in a new file,"
-                        + " move it away and set bytes to 0 in " + markFile + ". Entries past its first " + mark.bytes() + " bytes may then come again");
+        return new IOException("something else has changed " + file
+                + ", so it is left as it is; to go on in a new file," + " move it away and set bytes to 0 in "
+                + markFile + ". Entries past its first " + mark.bytes() + " bytes may then come again");
     }
 
     private static @Nullable Object keyOf(Path file) throws IOException {

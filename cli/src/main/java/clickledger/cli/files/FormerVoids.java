@@ -44,7 +44,11 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                 .map(FormerVoids::idOf)
                 .collect(Collectors.toSet());
         List<JsonNode> voids = voidsFromPath(story, row);
-        List<String> own = voids.stream().filter(verdict -> hasIdFrom(ids, verdict)).map(FormerVoids::idOf).distinct().toList();
+        List<String> own = voids.stream()
+                .filter(verdict -> hasIdFrom(ids, verdict))
+                .map(FormerVoids::idOf)
+                .distinct()
+                .toList();
         return new Standing(
                 own.stream().filter(id -> !retracted.contains(id)).toList(),
                 own.stream().filter(retracted::contains).toList(),

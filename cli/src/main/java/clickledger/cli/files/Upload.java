@@ -179,20 +179,19 @@ final class Upload<T> {
     }
 
     private void report(@Nullable ClickLedgerClient client, Sent<T> sent) {
-            Outcome outcome = sent.outcome().join();
-            if (client != null && sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(client, sent.item())) {
-                outcome = DUPLICATE;
-            }
-            counts.merge(outcome.status(), 1L, Long::sum);
-            if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
-                String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
-                output.progress("%s:%d: %s", sent.file(), sent.line(), problem.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
-            }
-            if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
-                progressAtNs = System.nanoTime();
-                output.progress(
-                        "%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
-            }
+        Outcome outcome = sent.outcome().join();
+        if (client != null && sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(client, sent.item())) {
+            outcome = DUPLICATE;
+        }
+        counts.merge(outcome.status(), 1L, Long::sum);
+        if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
+            String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
+            output.progress("%s:%d: %s", sent.file(), sent.line(), problem.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+        }
+        if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
+            progressAtNs = System.nanoTime();
+            output.progress("%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
+        }
     }
 
     private boolean isKnown(Sent<T> sent) {

@@ -123,16 +123,20 @@ public record VerdictFiles(
             }
             String why = row.optionalText("reason");
             String publicWhy = row.optionalText("public_reason");
-            Verdict verdict = new Verdict(id, clickId, action, why != null ? why : reason, eventTime, advertiserId,
-                            publicWhy != null ? publicWhy : publicReason);
+            Verdict verdict = new Verdict(
+                    id,
+                    clickId,
+                    action,
+                    why != null ? why : reason,
+                    eventTime,
+                    advertiserId,
+                    publicWhy != null ? publicWhy : publicReason);
             if (ofFile != null && retracts && !retract) {
-                retracted.computeIfAbsent(List.of(ofFile.stem(), clickId), _ -> new ArrayList<>(1)).add(verdict);
+                retracted
+                        .computeIfAbsent(List.of(ofFile.stem(), clickId), _ -> new ArrayList<>(1))
+                        .add(verdict);
             }
-            return new Item(
-                    verdict,
-                    ofFile,
-                    isListedDuplicate(row),
-                    retractions.getOrDefault(List.of(id, clickId), 0));
+            return new Item(verdict, ofFile, isListedDuplicate(row), retractions.getOrDefault(List.of(id, clickId), 0));
         }
 
         @Override
@@ -146,8 +150,9 @@ public record VerdictFiles(
             Verdict verdict = item.verdict();
             VerdictIds ofFile = item.ids();
             return retractions.getOrDefault(keyOf(verdict), 0) > item.retractionsAbove()
-                    || (ofFile != null && retracted.getOrDefault(List.of(ofFile.stem(), verdict.clickId()), List.of()).stream()
-                            .anyMatch(row -> hasWithdrawn(new FormerVoids(client, ofFile), row, verdict)));
+                    || (ofFile != null
+                            && retracted.getOrDefault(List.of(ofFile.stem(), verdict.clickId()), List.of()).stream()
+                                    .anyMatch(row -> hasWithdrawn(new FormerVoids(client, ofFile), row, verdict)));
         }
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
