@@ -262,8 +262,8 @@ public record VerdictFiles(
                 "conflict",
                 "the click stays void, since the token " + otherToken
                         + " voided it from this path; to withdraw that too,"
-                        + " retract with --verdict-id=" + ids.under(otherToken).stem() + ", and to leave it, with"
-                        + " --verdict-id=" + ids.stem());
+                        + " retract with " + ids.under(otherToken).option() + ", and to leave it, with "
+                        + ids.option());
     }
 
     private static CompletableFuture<Outcome> retractAlso(

@@ -41,6 +41,11 @@ record VerdictIds(String stem, @Nullable Path file) {
         return file == null ? this : ofFile(file, author);
     }
 
+    /** The option that names the stem, as a shell takes it. */
+    String option() {
+        return "--verdict-id=" + (stem.matches("[\\w.-]+") ? stem : "'" + stem.replace("'", "'\\''") + "'");
+    }
+
     String of(@Nullable Long advertiserId, @Nullable Instant eventTime) {
         String ending = (advertiserId == null ? "" : "-a" + advertiserId)
                 + (eventTime == null ? "" : "-" + eventTime.toEpochMilli());

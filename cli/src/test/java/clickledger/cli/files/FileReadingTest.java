@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.server.http.Csv;
+import clickledger.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -87,6 +88,20 @@ class FileReadingTest {
         assertThat(run("import", content, ISO_8859_1, "--encoding", "windows-1252"))
                 .isZero();
         assertThat(out).hasToString(CLICK.repeat(4));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "above the header")
+    void aTitleThatIsUnlikeTheRowsBelowIsIgnored() throws IOException {
+        run("void", "Sheet1\nclick_id\n3f2b8c1e-7a4d-4e0b-9c55-1d2e3f4a5b6c", UTF_8);
+
+        assertThat(err.toString()).isEmpty();
+    }
+
+    @Test
+    void anAdvisedStemCanBePastedIntoAShell() {
+        assertThat(VerdictIds.named("a.csv-1f").option()).isEqualTo("--verdict-id=a.csv-1f");
+        assertThat(VerdictIds.named("day's list.csv-1f").option()).isEqualTo("--verdict-id='day'\\''s list.csv-1f'");
     }
 
     /** Sorting a file moves its header. */
