@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -283,6 +284,42 @@ class AbsentFilesTest {
     }
 
     @Test
+    void aSoundNodeThatHasWaitedInVainDoesWithoutAFileUntilItsHolderIsBack() {
+        String path = leaveTheThirdWaitingForAFile();
+
+        world.skipWallClocks(600_000);
+        await(third::ready);
+        assertThat(third.dataDisk().exists(path)).isFalse();
+
+        world.node(5).start();
+        await(() -> isHealthy(third));
+        assertThat(replica(third).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void theWaitForOneFileDoesNotShortenThatForAnother() {
+        leaveTheThirdWaitingForAFile();
+        byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
+        world.network().isolate(third);
+        scheduler.runFor(30_000);
+        world.node(5).start();
+        await(() -> Stream.of(1, 2, 4, 5)
+                .map(world::node)
+                .allMatch(node -> isHealthy(node) && replica(node).disk().isWhole()));
+        world.skipWallClocks(600_000);
+        addAHundredNumbers(NUMBERS + 100);
+        damageAllCopiesInReach(FILES + 12);
+        world.network().heal();
+
+        scheduler.runFor(30_000);
+        assertThat(third.dataDisk().peek(SHARD + "/checkpoint")).isEqualTo(own);
+
+        world.node(5).start();
+        await(third::ready);
+        assertThat(replica(third).disk().isWhole()).isTrue();
+    }
+
+    @Test
     void aFileThatAStartRepairsIsReported() throws IOException {
         first.crash();
         first.start();
@@ -316,7 +353,40 @@ class AbsentFilesTest {
         assertThat(first.report().repairedFiles()).isOne();
     }
 
+    /** No damage is expected of the third node, so the simulation checks each checkpoint that it stores. */
+    private String leaveTheThirdWaitingForAFile() {
+        writeTheDaysOnSoundDisks(5);
+        third.crash();
+        addAHundredNumbers(NUMBERS);
+        String path = damageAllCopiesInReach(FILES + 2);
+        third.start();
+        assertThat(scheduler.runUntil(third::ready, 10_000)).isFalse();
+        return path;
+    }
+
+    private void addAHundredNumbers(int from) {
+        for (int number = from; number < from + 100; number++) {
+            inspector.ask(SHARD, new NumberList.Add(number, 1000));
+        }
+        scheduler.runFor(3000);
+    }
+
+    private String damageAllCopiesInReach(int file) {
+        String path = SHARD + "/files/numbers-" + file + FileStore.ARCHIVE_SUFFIX;
+        world.node(5).crash();
+        for (int id : List.of(1, 2, 4)) {
+            world.node(id).expectDamagedFiles();
+            world.node(id).dataDisk().flipBit(path);
+        }
+        return path;
+    }
+
     private void writeTheDays(int nodes) {
+        writeTheDaysOnSoundDisks(nodes);
+        world.nodes().forEach(Node::expectDamage);
+    }
+
+    private void writeTheDaysOnSoundDisks(int nodes) {
         scheduler = new Scheduler(1);
         world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
             NumberList list = new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX);
@@ -332,7 +402,6 @@ class AbsentFilesTest {
             inspector.ask(SHARD, new NumberList.Add(number, 0));
         }
         scheduler.runFor(3000);
-        world.nodes().forEach(Node::expectDamage);
     }
 
     private void emptyTheThirdDisk() {

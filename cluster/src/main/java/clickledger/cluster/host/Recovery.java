@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -96,8 +95,8 @@ final class Recovery {
     /** Whatever took a file away may have taken old ones too. Wrong bytes in one file say nothing of the others. */
     private boolean missedAFile;
 
-    /** Since when a copy has lacked only what all replicas in reach lack. */
-    private OptionalLong stuckSinceMs = OptionalLong.empty();
+    /** Since when a copy has waited for each file that all replicas in reach lack. */
+    private final Map<FileRef, Long> awaitedSinceMs = new HashMap<>();
 
     Recovery(
             HostServices services,
@@ -166,7 +165,7 @@ final class Recovery {
                     copied.clear();
                     wholeParts.clear();
                     missedAFile = false;
-                    stuckSinceMs = OptionalLong.empty();
+                    awaitedSinceMs.clear();
                     return attempt.start();
                 });
     }
@@ -539,10 +538,11 @@ final class Recovery {
                 if (!needed) {
                     return false;
                 }
-                long sinceMs = stuckSinceMs.orElse(loop.elapsedMs());
-                stuckSinceMs = OptionalLong.of(sinceMs);
+                long nowMs = loop.elapsedMs();
+                lostFiles().forEach(file -> awaitedSinceMs.putIfAbsent(file, nowMs));
                 return copier.areAllOtherVoters(lackingAll, member.status().voterNodes())
-                        || loop.elapsedMs() - sinceMs >= PATIENCE_MS;
+                        || lostFiles().stream()
+                                .allMatch(file -> nowMs - awaitedSinceMs.getOrDefault(file, nowMs) >= PATIENCE_MS);
             });
         }
 

@@ -98,6 +98,18 @@ public final class Disk {
         }
     }
 
+    /** The checkpoint's files that are not here and sound, but for those that only such a part names. */
+    List<FileRef> absentFiles() {
+        Checkpoint checkpoint = checkpoint();
+        return checkpoint == null
+                ? List.of()
+                : checkpoint.files().stream()
+                        .flatMap(file -> has(file)
+                                ? CheckpointPart.namedBy(files(), file).stream().filter(named -> !has(named))
+                                : Stream.of(file))
+                        .toList();
+    }
+
     /** It throws if a part is damaged. */
     public Stream<FileRef> checkpointedFiles() {
         return checkpointedFiles(new HashMap<>());

@@ -39,7 +39,7 @@ public enum Invariant {
     /** The same entry gives the same result on every replica, and in the end they hold the same. */
     REPLICAS_AGREE,
 
-    /** A durable checkpoint's files are all there, unchanged. */
+    /** A durable checkpoint's files are all there, unchanged, but for damaged ones whose holders a copy has waited for. */
     CHECKPOINT_IS_WHOLE,
 
     /** A node that has started, and in which the status finds no fault, has all its cold files. */

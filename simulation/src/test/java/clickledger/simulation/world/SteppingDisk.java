@@ -11,11 +11,18 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A disk as one program sees it. Each change is a step at which the node may crash, and none may break a durable checkpoint. */
 final class SteppingDisk {
+    /** For how long a copy must wait for a node that is away, as docs/internals/replication.md says. */
+    private static final long COPY_WAITS_MS = 600_000;
+
+    /** The others have heard of a node that has run soundly for this long. */
+    private static final long IN_REACH_MS = 2000;
+
     private final SimulatedDisk disk;
     private final Program program;
 
@@ -23,6 +30,9 @@ final class SteppingDisk {
     private final Map<ShardId, Map<String, FileRef>> checkpointed = new HashMap<>();
 
     private final Map<ShardId, Map<FileRef, List<FileRef>>> parts = new HashMap<>();
+
+    /** When it first began each file that it has yet to finish, as a copy does before it asks for one. */
+    private final Map<ShardId, Map<String, Long>> begunMs = new HashMap<>();
 
     private SteppingDisk(SimulatedDisk disk, Program program) {
         this.disk = disk;
@@ -82,6 +92,7 @@ final class SteppingDisk {
     }
 
     private FileStore.Sink stepping(FileStore.Sink sink, ShardId shard, String name) {
+        begunMs(shard).putIfAbsent(name, program.node().world().elapsedMs());
         return new FileStore.Sink() {
             @Override
             public void write(byte[] bytes, int offset, int length) {
@@ -92,6 +103,7 @@ final class SteppingDisk {
             public FileRef finish() {
                 program.step(() -> shard + " writes " + name);
                 FileRef file = sink.finish();
+                begunMs(shard).remove(name);
                 changes(shard, name, file);
                 program.step(() -> shard + " wrote " + name);
                 return file;
@@ -109,6 +121,10 @@ final class SteppingDisk {
             ShardId shard = shardOf(path);
             Map<String, FileRef> before = checkpointed.remove(shard);
             if (method.equals("replace")) {
+                if (lacksOnlyWhatItWaitedFor(shard)) {
+                    program.node().trace("does without files of " + shard + " that it has waited for");
+                    program.node().expectDamagedFiles();
+                }
                 for (FileRef file : named(shard).values()) {
                     boolean known = before != null && file.equals(before.get(file.name()));
                     program.scheduler()
@@ -119,6 +135,37 @@ final class SteppingDisk {
                 }
             }
         }
+    }
+
+    /** The damage of another node's disk then becomes its own, until the holder is back. */
+    private boolean lacksOnlyWhatItWaitedFor(ShardId shard) {
+        long overdueMs = program.node().world().elapsedMs() - COPY_WAITS_MS;
+        Set<String> overdue = begunMs(shard).entrySet().stream()
+                .filter(begun -> begun.getValue() <= overdueMs)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        if (overdue.isEmpty() || program.node().mayHoldDamage()) {
+            return false;
+        }
+        List<FileRef> absent = folder(shard).absentFiles();
+        return !absent.isEmpty()
+                && absent.stream().allMatch(file -> overdue.contains(file.name()) && isLostInReach(shard, file));
+    }
+
+    /** Whether a node with a damaged disk lacks the file, and none that has it is in reach. */
+    private boolean isLostInReach(ShardId shard, FileRef file) {
+        Map<Boolean, List<Node>> byHolding = program.node().world().nodes().stream()
+                .collect(Collectors.partitioningBy(node -> folder(node, shard).has(file)));
+        return byHolding.get(false).stream().anyMatch(Node::mayHoldDamage)
+                && byHolding.get(true).stream().noneMatch(SteppingDisk::isInReach);
+    }
+
+    private static boolean isInReach(Node node) {
+        return node.ready() && Math.min(node.calmForMs(), node.world().network().calmForMs()) >= IN_REACH_MS;
+    }
+
+    private Map<String, Long> begunMs(ShardId shard) {
+        return begunMs.computeIfAbsent(shard, _ -> new HashMap<>());
     }
 
     private void changes(ShardId shard, String name, FileRef content) {
@@ -144,7 +191,11 @@ final class SteppingDisk {
     }
 
     private clickledger.simulation.world.Disk folder(ShardId shard) {
-        return new clickledger.simulation.world.Disk(program.node()::steadyDataDisk, shard);
+        return folder(program.node(), shard);
+    }
+
+    private static clickledger.simulation.world.Disk folder(Node node, ShardId shard) {
+        return new clickledger.simulation.world.Disk(node::steadyDataDisk, shard);
     }
 
     private ShardId shardOf(String path) {
