@@ -86,13 +86,25 @@ class PeriodRecountTest {
 
     /** Each retry has a time of its own, and the void gives that of a retry. */
     @Test
-    @KnownIssue(failsWith = "Out of Memory Error")
+    @KnownIssue(failsWith = "no room to judge the void")
     void norWhenThatIdIsVoided() {
         int rows = 3_000_000;
         List<SegmentFiles> manifest =
                 List.of(generate(0, rows, "repeat('x', 36)", "5", "${now} - range"), voidAt(rows, "${now} - 7"));
         try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
-            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            // The retries alone must fit.
+            recount.advance(_ -> manifest, manifest.getLast().firstStampMs());
+            assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
+        }
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
+            try {
+                recount.advance(_ -> manifest, Long.MAX_VALUE);
+            } catch (Database.OutOfRoomException e) {
+                assertThat(e)
+                        .hasMessageContaining("Out of Memory Error")
+                        .hasStackTraceContaining("SliceRecount.judgeSuspects");
+                throw new AssertionError("no room to judge the void", e);
+            }
             assertThat(recount.partitions().values()).singleElement().matches(totals -> totals.voided() == 1);
         }
     }

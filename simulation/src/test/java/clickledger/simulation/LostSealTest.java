@@ -26,6 +26,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some shards lose the history in which days were sealed, and the others keep it. */
 class LostSealTest {
@@ -45,10 +47,13 @@ class LostSealTest {
     }
 
     /** The first day's rows are all there, so its seal stays. */
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @KnownIssue(failsWith = "lacks CarriedFile")
-    void aSealThatStaysHasItsCarriedFiles() throws IOException {
-        new Story(0, List.of(ShardId.click(0)), true).run(2);
+    void aSealThatStaysHasItsCarriedFiles(boolean fork) throws IOException {
+        Story story = new Story(0, List.of(ShardId.click(0)), fork);
+        story.run(2);
+        story.carriedFileChecks.forEach(Runnable::run);
     }
 
     /** The ledger has had more of the click shard's batches than that has now made. */
@@ -75,8 +80,10 @@ class LostSealTest {
             try {
                 Story story = new Story(seed, losers, fork);
                 int days = 1 + story.scheduler.random().nextInt(2);
-                // Two days of the click shard alone have a test of their own.
-                story.run(losers.equals(List.of(ShardId.click(0))) ? 1 : days);
+                story.run(days);
+                // The first seal's files have a test of their own in this case.
+                boolean firstSealStays = days == 2 && losers.equals(List.of(ShardId.click(0)));
+                story.carriedFileChecks.stream().skip(firstSealStays ? 1 : 0).forEach(Runnable::run);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -95,6 +102,9 @@ class LostSealTest {
         final List<Attempt> clicks = new ArrayList<>();
         final List<ShardId> losers;
         final boolean fork;
+
+        /** What {@link #run} leaves to its caller: one for each seal, oldest first. */
+        final List<Runnable> carriedFileChecks = new ArrayList<>();
 
         Story(long seed, List<ShardId> losers, boolean fork) {
             this.losers = losers;
@@ -198,7 +208,8 @@ class LostSealTest {
             for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
                 Seal seal =
                         inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal();
-                audit.check(seal);
+                audit.checkFigures(seal);
+                carriedFileChecks.add(() -> audit.checkCarried(seal));
                 billed += seal.clicks();
                 for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
                     Seal.LedgerClose sealed = seal.ledgers().get(ledger.index());

@@ -55,6 +55,10 @@ class MovedReplicaRevivalTest {
         await(world, () -> survivor.ready() && lost.stream().allMatch(Node::ready));
         await(world, () -> world.groups().stream().allMatch(Group::isPlaced));
         inspector.ask(ShardId.click(0), new NumberList.Add(1, 100));
+        // The inspector sends a request again if it gets no answer.
+        assertThat(inspector.ask(ShardId.click(0), new NumberList.Read(true)).all().stream()
+                        .distinct())
+                .containsExactly(0L, 1L);
     }
 
     private void await(World world, BooleanSupplier condition) {

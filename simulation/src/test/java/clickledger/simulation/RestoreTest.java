@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +172,11 @@ class RestoreTest {
 
         private void audit(boolean finished) throws IOException {
             BackupAudit audit = new BackupAudit(disk);
-            Set<String> lacking = audit.lacking();
+            Set<String> lacking = new TreeSet<>(audit.lacking());
+            if (!finished) {
+                // It is written after the snapshot, and the power may fail between the two.
+                lacking.remove(BackupAudit.HISTORY);
+            }
             scheduler.check(lacking.isEmpty(), Invariant.BACKUP_IS_WHOLE, () -> "the snapshots lack " + lacking);
             Set<String> surplus = finished ? audit.surplus() : Set.of();
             scheduler.check(surplus.isEmpty(), Invariant.BACKUP_IS_WHOLE, () -> "no snapshot needs " + surplus);

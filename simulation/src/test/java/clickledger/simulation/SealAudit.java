@@ -42,6 +42,12 @@ final class SealAudit {
 
     /** Call it for each seal, oldest first. */
     void check(Seal seal) {
+        checkFigures(seal);
+        checkCarried(seal);
+    }
+
+    /** All of {@link #check} but the carried files. */
+    void checkFigures(Seal seal) {
         List<Change> changes = truths.stream()
                 .flatMap(truth -> truth.changes().stream())
                 .filter(change -> change.billingPeriod() == seal.period())
@@ -57,6 +63,9 @@ final class SealAudit {
                 .toList();
         expect(seal.archives().stream().map(Seal.ArchiveCut::cutPosition).toList(), cuts, seal, "cut");
         checkInvoices(seal, changes);
+    }
+
+    void checkCarried(Seal seal) {
         spec.shards(ShardId.Kind.CLICK).forEach(shard -> checkCarried(seal, shard));
     }
 

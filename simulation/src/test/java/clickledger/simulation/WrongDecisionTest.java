@@ -27,11 +27,11 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.BorderTraffic;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -143,11 +143,13 @@ class WrongDecisionTest {
                 @Override
                 public Checkpoint restore(
                         ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
-                    if (lost.stream().anyMatch(file -> file.name().startsWith("histories-"))) {
+                    Checkpoint restored = real.restore(spec, files, checkpoint, lost);
+                    if (!restored.files().equals(checkpoint.files())
+                            || !Arrays.equals(restored.state(), checkpoint.state())) {
                         // A rebuilt run lacks the fault, which is then no longer alike on all replicas.
-                        world.nodes().forEach(Node::noteWrongDecisions);
+                        world.group(SHARD).letResultsDiffer();
                     }
-                    return real.restore(spec, files, checkpoint, lost);
+                    return restored;
                 }
             };
         }

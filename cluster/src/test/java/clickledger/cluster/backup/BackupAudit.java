@@ -13,6 +13,9 @@ import java.util.zip.CRC32C;
 
 /** Compares a folder of backups with what its snapshots need, the slow way: it lists and reads everything. */
 public final class BackupAudit {
+    /** The file that tells how far the newest snapshot has got. */
+    public static final String HISTORY = "history";
+
     private final SimulatedDisk disk;
     private final Set<String> needed = new TreeSet<>();
     private final Set<String> lacking = new TreeSet<>();
@@ -20,7 +23,11 @@ public final class BackupAudit {
     public BackupAudit(SimulatedDisk disk) throws IOException {
         this.disk = disk;
         BackupFolder folder = new BackupFolder(disk);
-        needed.add("history");
+        needed.add(HISTORY);
+        if (!folder.snapshots().isEmpty()
+                && !(disk.exists(HISTORY) && folder.history().equals(History.of(folder.read(folder.newest()))))) {
+            lacking.add(HISTORY);
+        }
         for (String name : folder.snapshots()) {
             needed.add(name + ".snapshot");
             Snapshot snapshot = folder.read(name);
@@ -30,7 +37,7 @@ public final class BackupAudit {
         }
     }
 
-    /** The paths of files that are missing or damaged. */
+    /** The paths of files that are missing, damaged or out of date. */
     public Set<String> lacking() {
         return lacking;
     }

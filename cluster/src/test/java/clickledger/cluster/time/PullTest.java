@@ -5,7 +5,6 @@ import static clickledger.cluster.time.Clocks.HOUR;
 import static clickledger.cluster.time.Clocks.MINUTE;
 import static clickledger.cluster.time.Clocks.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import clickledger.cluster.time.Clocks.Answer;
 import clickledger.testkit.KnownIssue;
@@ -212,16 +211,15 @@ class PullTest {
     }
 
     /** Unlike a backlog, they never catch up. */
-    @Test
+    @ParameterizedTest
+    @CsvSource({"false, 1430", "false, 1500", "false, 2880", "true, 1500"})
     @KnownIssue(failsWith = "the time is held back")
-    void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood() {
-        long ageMinutes = 1500;
-        clocks = Clocks.running(3, false);
+    void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood(boolean local, long ageMinutes) {
+        clocks = Clocks.running(3, local);
         clocks.outage(3 * DAY);
         clocks.run(HOUR, () -> clocks.box(1).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMinutes * MINUTE : 0))));
-        assertThat(catchThrowable(this::assertIsRightAgain))
-                .as("the time is held back")
-                .isNull();
+        assertThat(unsent).isEmpty();
+        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 
     /** For its first hour it is offered just what the test above is, so no rule passes both. */

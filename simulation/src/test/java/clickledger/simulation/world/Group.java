@@ -29,6 +29,7 @@ public final class Group {
     private final Set<MemberId> admitted = new HashSet<>();
 
     private long passedMs;
+    private boolean resultsMayDiffer;
 
     Group(World world, ShardId shard) {
         this.world = world;
@@ -171,11 +172,16 @@ public final class Group {
         applied.putIfAbsent(index, new Applied(entry.clone(), null));
     }
 
+    /** From now on, this shard's replicas may have their own results of entries. */
+    public void letResultsDiffer() {
+        resultsMayDiffer = true;
+    }
+
     void applied(long index, Object result) {
         byte[] encoded = Wire.pack(result);
         Applied first = applied.get(index);
         scheduler.check(
-                first.result() == null || Arrays.equals(first.result(), encoded),
+                resultsMayDiffer || first.result() == null || Arrays.equals(first.result(), encoded),
                 Invariant.REPLICAS_AGREE,
                 () -> "entry " + index + " of " + shard + " gave " + result + ", and something else before");
         applied.put(index, new Applied(first.entry(), encoded));

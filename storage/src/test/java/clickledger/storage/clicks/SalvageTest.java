@@ -23,6 +23,7 @@ import clickledger.core.time.SetClock;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.verdicts.RunVerdictStore;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,23 +133,35 @@ class SalvageTest {
         assertThat(winner.netClicks()).isEqualTo(missIsLater ? 1 : 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aVoidWithNoTimeKeepsItsClickThoughTheIdHasAnother(boolean committed) {
-        loser.store(click(START_MS));
-        fork();
-        loser.store(verdict(Verdict.Action.VOID));
-        if (committed) {
-            loser.settle();
-        }
-        winner.advanceTo(START_MS + 30 * HOUR_MS);
-        winner.store(click(START_MS + 30 * HOUR_MS));
+    @Test
+    void aVoidWithNoTimeKeepsItsClickThoughTheIdHasAnother() {
+        confirmAVoidWithNoTimeInTheLoser();
+        loser.settle();
 
-        rescue();
+        rescueOnceTheIdHasAnotherClick();
 
-        assertThat(winner.call(new ChangeReads.ReadChanges("c", START_MS)).changes())
-                .hasSize(committed ? 2 : 1);
-        assertThat(winner.netClicks()).isEqualTo(committed ? 1 : 2);
+        assertThat(changesOfTheFirstClick()).isEqualTo(2);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    /** No later entry shows that the void was committed. */
+    @Test
+    @KnownIssue(failsWith = "the confirmed void is left out")
+    void alsoIfThatVoidIsTheLastEntry() {
+        confirmAVoidWithNoTimeInTheLoser();
+
+        rescueOnceTheIdHasAnotherClick();
+
+        assertThat(winner.call(new ChangeReads.ReadChanges("c", START_MS + 30 * HOUR_MS))
+                        .changes())
+                .as("the changes of the id's other click")
+                .hasSize(1);
+        int changes = changesOfTheFirstClick();
+        assertThat(changes == 1 && winner.netClicks() == 2)
+                .as("the confirmed void is left out")
+                .isFalse();
+        assertThat(changes).isEqualTo(2);
+        assertThat(winner.netClicks()).isOne();
     }
 
     @Test
@@ -161,6 +174,22 @@ class SalvageTest {
         winner.advanceTo(START_MS + 25 * HOUR_MS);
 
         assertThat(winner.store(click(START_MS + 25 * HOUR_MS))).containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    private void confirmAVoidWithNoTimeInTheLoser() {
+        loser.store(click(START_MS));
+        fork();
+        loser.store(verdict(Verdict.Action.VOID));
+    }
+
+    private void rescueOnceTheIdHasAnotherClick() {
+        winner.advanceTo(START_MS + 30 * HOUR_MS);
+        winner.store(click(START_MS + 30 * HOUR_MS));
+        rescue();
+    }
+
+    private int changesOfTheFirstClick() {
+        return winner.call(new ChangeReads.ReadChanges("c", START_MS)).changes().size();
     }
 
     private LoneControl voidByARuleInTheLoser() {
