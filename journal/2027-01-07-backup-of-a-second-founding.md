@@ -9,7 +9,11 @@
 **Fix.** Before it prunes or copies anything, it requires that the cluster has the newest snapshot's last seal, by hash, and that every shard's log has reached the snapshot's entry.
 Only a leader's answer refuses, so a replica that lags can't. The folder's file `history` holds the same facts for when all snapshots are damaged.
 
-**What it can't tell.** If the snapshot has no seal yet, as on a cluster's first day, a second founding passes once all its logs have grown longer than the snapshot's.
+**What failed.** At first that was all. The independent check of the fix, made by a model, showed that before the first seal an empty founding passed within a minute, since ticks and
+checkpoints lengthen an idle log. Now each click shard must also have stored as many attempts and verdicts as in the snapshot, and its first row must not be newer than the snapshot.
+
+**What it can't tell.** The snapshot doesn't name its founding. If it has no seal, a second founding that has stored more in every click shard passes once its own first day is closed, since
+checkpoints then no longer list its first segment. A `@KnownIssue` test shows that; there was no time to read the day's part. A cluster that was put back, kept the last seal and has stored more since passes too.
 
 **Cost.** One more read of a checkpoint's state for each shard. A cluster that has lost a seal in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
 

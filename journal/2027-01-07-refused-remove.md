@@ -7,7 +7,7 @@
 **Cause.** The command sent one change for each id, and the cluster judged each alone.
 
 **Fix.** It checks the whole against the list of nodes first, sends unlisted ids before the others, so that a mistyped one is refused before anything has changed, and names each node as
-it starts to leave. One request for all ids would be atomic against a second operator too, but it needs a new message that the last release lacks. If two operators race, the output says which nodes are leaving.
+it starts to leave. That is how it works until an upgrade is finished. From then on it is [one request](2027-01-07-removal-refused-halfway.md).
 
 The same kind, a command that fails or misleads after it has changed something, was in three more places:
 

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatException;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +50,40 @@ class BackupContinuityTest {
     }
 
     @Test
+    void soIsOneWithLongerLogsAndFewerClicks() throws IOException {
+        first.work(200, 0);
+        backUp(first, 1);
+        outgrowTheSnapshotsLogs();
+
+        assertRefused(second, "has only stored");
+    }
+
+    @Test
+    void soIsOneWithMoreClicksThatAreAllNewer() throws IOException {
+        first.work(20, 0);
+        backUp(first, 1);
+        clickAnHourLater();
+        outgrowTheSnapshotsLogs();
+
+        assertRefused(second, "nothing from before the snapshot");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "Expecting code to raise a throwable")
+    void alsoOnceItsOwnFirstDayIsClosed() throws IOException {
+        first.work(20, 0);
+        backUp(first, 1);
+        clickAnHourLater();
+        seal(second);
+        outgrowTheSnapshotsLogs();
+        second.work(50, 0);
+        outgrowTheSnapshotsLogs();
+        second.work(20, 0);
+
+        assertRefused(second, "doesn't continue");
+    }
+
+    @Test
     void aFolderWhoseSnapshotsAreAllDamagedStillKnowsItsCluster() throws IOException {
         first.work(20, 1);
         seal(first);
@@ -70,6 +107,24 @@ class BackupContinuityTest {
 
     private static Schedule found(long seed) {
         return new Schedule(seed, Setup.small(1024, false, 100), UnaryOperator.identity());
+    }
+
+    private void clickAnHourLater() {
+        second.sendThenSkip(0, Duration.ofHours(1).toMillis());
+        second.world().scheduler().runFor(10_000);
+        second.clickAds(2000);
+        second.work(200, 0);
+    }
+
+    private void outgrowTheSnapshotsLogs() throws IOException {
+        Snapshot snapshot = folder.read("000001");
+        Inspector inspector = new Inspector(second.world());
+        for (ShardId shard : snapshot.spec().allShards()) {
+            long reached;
+            do {
+                reached = inspector.ask(shard, new SaveCheckpoint()).index();
+            } while (reached < snapshot.of(shard).index());
+        }
     }
 
     private static void seal(Schedule schedule) {

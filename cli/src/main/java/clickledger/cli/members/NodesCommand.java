@@ -132,6 +132,7 @@ public final class NodesCommand {
                 client -> Removal.of(
                         IntStream.of(ids).boxed().toList(),
                         client.get(NodeProgress.PATH),
+                        all -> client.postRepeatable(NodeProgress.PATH + "/remove", Map.of("nodes", all)),
                         id -> assign(client, id, "leaving"),
                         common.output));
         Enlisting.forgetRemoved(common.cluster, result);

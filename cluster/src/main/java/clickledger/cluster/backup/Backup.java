@@ -66,15 +66,16 @@ public final class Backup {
     private void prepare(boolean recheck) throws IOException {
         String sound = folder.newestSound().orElse(null);
         Snapshot last = sound == null ? null : folder.read(sound);
+        for (ShardId shard : spec.allShards()) {
+            shards.put(shard, new ShardBackup(source, folder.files(shard), recheck));
+        }
         if (!folder.snapshots().isEmpty()) {
             requireToContinue(last == null ? folder.history() : History.of(last));
         }
-        for (ShardId shard : spec.allShards()) {
-            ShardBackup backup = new ShardBackup(source, folder.files(shard), recheck);
-            if (last != null && !recheck) {
-                backup.buildOn(last.of(shard), Long.parseLong(folder.newest()));
+        if (last != null && !recheck) {
+            for (ShardId shard : spec.allShards()) {
+                Objects.requireNonNull(shards.get(shard)).buildOn(last.of(shard), Long.parseLong(folder.newest()));
             }
-            shards.put(shard, backup);
         }
     }
 
@@ -82,7 +83,7 @@ public final class Backup {
         if (!history.clusterId().equals(spec.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
-        history.lackedBy(source, spec.allShards()).ifPresent(lack -> {
+        history.lackedBy(source, spec.allShards(), this::takeCheckpoint).ifPresent(lack -> {
             throw new ConfigException(
                     "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
                             + lack

@@ -1,6 +1,7 @@
 package clickledger.cluster.backup;
 
 import clickledger.core.backup.Snapshot;
+import clickledger.core.clicks.ClickProgress;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.Format;
 import clickledger.core.model.BillingCalendar;
@@ -8,6 +9,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +17,25 @@ import org.jspecify.annotations.Nullable;
  * configuration, or from one that was put back, and their backups would prune the last snapshot of the real history.
  *
  * @param indexes of the checkpoints, in the snapshot's order
+ * @param stored by each click shard. An idle shard's log grows too, so its length alone shows little
  */
 @Format(value = "backup.history", since = 2)
-record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes) {
+record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, List<Stored> stored) {
     /** Its hash covers all the seals before it. */
     record LastSeal(int period, String hash) {}
+
+    /** So many attempts and verdicts, none of them stamped later than this. */
+    record Stored(long rows, long stampMs) {
+        Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint) {
+            ClickProgress now = ClickProgress.of(checkpoint);
+            if (now.rows() < rows) {
+                return Optional.of(shard + " has only stored " + now.rows() + " attempts and verdicts of " + rows);
+            }
+            return rows > 0 && now.firstRowMs().orElse(stampMs) > stampMs
+                    ? Optional.of(shard + " has stored nothing from before the snapshot")
+                    : Optional.empty();
+        }
+    }
 
     static History of(Snapshot snapshot) {
         return new History(
@@ -27,17 +43,37 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes) {
                 ControlSnapshot.lastSeal(snapshot.of(ShardId.CONTROL))
                         .map(seal -> new LastSeal(seal.period(), seal.hash()))
                         .orElse(null),
-                snapshot.checkpoints().stream().map(Checkpoint::index).toList());
+                snapshot.checkpoints().stream().map(Checkpoint::index).toList(),
+                snapshot.spec().shards(ShardId.Kind.CLICK).stream()
+                        .map(shard -> ClickProgress.of(snapshot.of(shard)))
+                        .map(click -> new Stored(click.rows(), click.stampMs()))
+                        .toList());
     }
 
     /** What a cluster with this id lacks of it. Only a leader's word counts against it, since a replica may lag. */
-    Optional<String> lackedBy(BackupSource source, List<ShardId> shards) {
+    Optional<String> lackedBy(BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint) {
         if (seal != null && !source.sealHash(seal.period()).equals(Optional.of(seal.hash()))) {
             return Optional.of("it lacks the seal " + seal.hash() + " of " + BillingCalendar.name(seal.period()));
         }
-        return source.forEach(shards, shard -> shortfall(source, shard, indexes.get(shards.indexOf(shard)))).stream()
-                .flatMap(Optional::stream)
-                .findFirst();
+        return first(source.forEach(shards, shard -> shortfall(source, shard, indexes.get(shards.indexOf(shard)))))
+                .or(() -> first(source.forEach(shards, shard -> missingRows(source, shard, takeCheckpoint))));
+    }
+
+    private static Optional<String> first(List<Optional<String>> lacks) {
+        return lacks.stream().flatMap(Optional::stream).findFirst();
+    }
+
+    private Optional<String> missingRows(
+            BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint) {
+        if (shard.kind() != ShardId.Kind.CLICK) {
+            return Optional.empty();
+        }
+        Stored wanted = stored.get(shard.index());
+        boolean shown = wanted.rows() == 0
+                || source.nodes(shard).stream()
+                        .flatMap(node -> source.checkpoint(shard, node).stream())
+                        .anyMatch(own -> wanted.lackedBy(shard, own).isEmpty());
+        return shown ? Optional.empty() : wanted.lackedBy(shard, takeCheckpoint.apply(shard));
     }
 
     private static Optional<String> shortfall(BackupSource source, ShardId shard, long index) {

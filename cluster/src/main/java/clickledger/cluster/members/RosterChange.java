@@ -82,10 +82,25 @@ public sealed interface RosterChange extends Request<Roster> {
     record Assign(int node, Duty duty) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            boolean gone = duty == Duty.LEAVING
-                    && node <= roster.lastId()
-                    && roster.find(node).isEmpty();
-            return gone ? roster : changeSeat(roster, node, seat -> new Seat(seat.member(), duty));
+            return duty == Duty.LEAVING
+                    ? new Remove(List.of(node)).applyTo(roster)
+                    : changeSeat(roster, node, seat -> new Seat(seat.member(), duty));
+        }
+    }
+
+    /** Makes all these nodes leave, or none. Only the end is judged. An id that has left already is passed over. */
+    @Format(value = "roster.remove", since = 2)
+    record Remove(List<Integer> nodes) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            List<Seat> seats = new ArrayList<>(roster.seats());
+            for (int node : nodes) {
+                if (node > roster.lastId() || roster.find(node).isPresent()) {
+                    Seat seat = roster.seat(node);
+                    seats.set(roster.seats().indexOf(seat), new Seat(seat.member(), Duty.LEAVING));
+                }
+            }
+            return seats.equals(roster.seats()) ? roster : reseat(roster, seats);
         }
     }
 

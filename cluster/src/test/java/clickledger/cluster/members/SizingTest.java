@@ -67,6 +67,22 @@ class SizingTest {
     }
 
     @Test
+    void aRemovalOfSeveralIsJudgedByItsEnd() {
+        found("abc", false);
+        List.of("a", "b", "c", "a").forEach(this::add);
+        assertThatThrownBy(() -> make(new RosterChange.Remove(List.of(5, 6)))).hasMessageContaining("zone a");
+        assertThatThrownBy(() -> make(new RosterChange.Remove(List.of(7, 8)))).hasMessageContaining("no node 8");
+
+        make(new RosterChange.Remove(List.of(5, 6, 7)));
+        make(new RosterChange.Dismiss(roster.version()));
+        make(new RosterChange.Remove(List.of(5, 6, 7)));
+
+        assertThat(roster.members()).extracting(Member::id).containsExactly(1, 2, 3, 4);
+        assertThat(roster.replicas()).isEqualTo(3);
+        assertThat(tolerance().vitalZones()).isEmpty();
+    }
+
+    @Test
     void aNumberThatWasChosenStays() {
         found("abcd", true);
         add("e");

@@ -1,7 +1,9 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.replica.Checkpoint;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * How far a click shard's checkpoint has got.
@@ -9,13 +11,21 @@ import java.util.List;
  * @param stampMs it holds every attempt and verdict that was stamped before this time
  * @param batches the last batch that it has closed
  * @param dropped for each ledger shard, the last batch that it can no longer deliver
+ * @param rows how many attempts and verdicts it has stored
+ * @param firstRowMs the stamp of the first of them, if its segment is listed and in no closed day
  */
-public record ClickProgress(long stampMs, long batches, List<Long> dropped) {
+public record ClickProgress(long stampMs, long batches, List<Long> dropped, long rows, OptionalLong firstRowMs) {
     public static ClickProgress of(Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         return new ClickProgress(
                 saved.machine().stampMs(),
                 saved.machine().batches(),
-                saved.outbox().delivered());
+                saved.outbox().delivered(),
+                saved.machine().counters().attempts()
+                        + saved.machine().counters().verdicts(),
+                saved.archive().listed().stream()
+                        .filter(segment -> segment.number() == 0)
+                        .mapToLong(ArchivedSegment::firstStampMs)
+                        .findFirst());
     }
 }

@@ -7,6 +7,7 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
@@ -15,6 +16,7 @@ import clickledger.server.http.Route;
 import clickledger.server.http.Values;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -37,6 +39,7 @@ public final class NodeRoutes {
             long version,
             int replicas,
             int fewestNodes,
+            int formatVersion,
             boolean settled,
             List<NodeInfo> nodes,
             List<ShardPlace> shards) {}
@@ -60,6 +63,8 @@ public final class NodeRoutes {
 
     record DutySetting(@Nullable String duty) {}
 
+    record Leavers(@Nullable List<@Nullable Integer> nodes) {}
+
     record ReplicaCount(@Nullable Integer replicas) {}
 
     public NodeRoutes(NodeServices node) {
@@ -82,6 +87,10 @@ public final class NodeRoutes {
                         .audited()
                         .takes(DutySetting.class)
                         .json(Nodes.class, this::assign),
+                Route.post("/v1/nodes/remove", "Make several nodes leave, all or none")
+                        .audited()
+                        .takes(Leavers.class)
+                        .json(Nodes.class, this::remove),
                 Route.post("/v1/replicas", "Set how many replicas each shard has")
                         .audited()
                         .takes(ReplicaCount.class)
@@ -99,6 +108,22 @@ public final class NodeRoutes {
     private CompletableFuture<Nodes> assign(Call call) {
         String duty = Values.required("duty", call.json(DutySetting.class).duty());
         return audited(call, new RosterChange.Assign(nodeId(call), Values.choice("duty", duty, Roster.Duty.class)));
+    }
+
+    private CompletableFuture<Nodes> remove(Call call) {
+        List<@Nullable Integer> ids = call.json(Leavers.class).nodes();
+        if (ids == null || ids.isEmpty() || ids.stream().anyMatch(id -> id == null || id < 1)) {
+            throw Problem.invalid("nodes must be a list of node ids");
+        }
+        RosterChange change = new RosterChange.Remove(
+                ids.stream().map(Objects::requireNonNull).distinct().toList());
+        return node.ask(ShardId.CONTROL, new RosterChange.Read()).thenCompose(roster -> {
+            if (roster.formatVersion() < 2) {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT, "until the upgrade is finished, set each node's duty to leaving");
+            }
+            return audited(call, change);
+        });
     }
 
     private CompletableFuture<Nodes> setReplicas(Call call) {
@@ -147,7 +172,14 @@ public final class NodeRoutes {
                 && roster.seats().stream().noneMatch(seat -> seat.duty() == Roster.Duty.LEAVING);
         List<NodeInfo> nodes =
                 roster.seats().stream().map(seat -> info(seat, heard)).toList();
-        return new Nodes(roster.version(), roster.replicas(), roster.fewestNodes(), settled, nodes, shards);
+        return new Nodes(
+                roster.version(),
+                roster.replicas(),
+                roster.fewestNodes(),
+                roster.formatVersion(),
+                settled,
+                nodes,
+                shards);
     }
 
     private static NodeInfo info(Roster.Seat seat, List<NodeView> heard) {

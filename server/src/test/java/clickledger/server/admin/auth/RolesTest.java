@@ -75,6 +75,7 @@ class RolesTest {
             POST /v1/nodes: operator
             POST /v1/nodes/{node}/address: operator
             POST /v1/nodes/{node}/duty: operator
+            POST /v1/nodes/remove: operator
             POST /v1/replicas: operator
             GET /v1/backup/spec: operator
             POST /v1/backup/hold: operator
