@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
@@ -35,6 +36,7 @@ class LostSealTest {
     private static final int MIXES = 15;
 
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 2 * MIXES);
+    private static final String NOT_READY = "a node is not ready";
 
     @Test
     void whenTheOtherHistoryIsGone() {
@@ -53,6 +55,31 @@ class LostSealTest {
     void aSealThatStaysHasItsCarriedFiles(boolean fork) throws IOException {
         Story story = new Story(0, List.of(ShardId.click(0)), fork);
         story.run(2);
+        story.carriedFileChecks.forEach(Runnable::run);
+    }
+
+    /** Few schedules show it, and a change to the messages may make this one miss it. */
+    @Test
+    @KnownIssue(failsWith = "a follower with all of the leader's entries does not serve", isRace = true)
+    void aFollowerDoesNotWaitForAnEntryOfTheLostHistory() throws IOException {
+        Story story = new Story(72, List.of(ShardId.click(0), ShardId.ledger(1), ShardId.CONTROL), false);
+        try {
+            story.run(1 + story.scheduler.random().nextInt(2));
+        } catch (AssertionError e) {
+            assertThat(e).hasMessageContaining(NOT_READY);
+            List<ReplicaReport> reports = story.world.nodes().stream()
+                    .flatMap(node -> node.reports().stream())
+                    .toList();
+            assertThat(reports)
+                    .filteredOn(report -> !report.serving())
+                    .singleElement()
+                    .matches(stuck -> stuck.shard().equals(ShardId.CONTROL)
+                            && reports.stream()
+                                    .anyMatch(leader -> leader.leading()
+                                            && leader.shard().equals(stuck.shard())
+                                            && leader.appliedIndex() == stuck.appliedIndex()));
+            throw new AssertionError("a follower with all of the leader's entries does not serve", e);
+        }
         story.carriedFileChecks.forEach(Runnable::run);
     }
 
@@ -241,7 +268,9 @@ class LostSealTest {
         }
 
         void awaitReady(List<Node> nodes) {
-            await(() -> nodes.stream().allMatch(Node::ready));
+            assertThat(scheduler.runUntil(() -> nodes.stream().allMatch(Node::ready), Inspector.PATIENCE_MS))
+                    .as(NOT_READY)
+                    .isTrue();
         }
 
         void await(BooleanSupplier condition) {
