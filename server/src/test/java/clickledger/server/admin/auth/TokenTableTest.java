@@ -18,6 +18,7 @@ import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.server.http.FakeCluster;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -127,6 +128,30 @@ class TokenTableTest {
         control.ask(new RevokeAgain("edge", new Token.Act(token.created().atMs() - 1, "admin"), null));
 
         assertThat(control.ask(new ReadChanges(0, true)).tokens()).containsExactly(token);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the changes after a refused revocation")
+    void aRevocationThatFoundNoTokenIsNotMadeAgain() {
+        List<byte[]> dropped = new ArrayList<>();
+        LoneControl loser = new LoneControl(FakeCluster.SPEC) {
+            @Override
+            public CompletableFuture<Object> propose(byte[] entry) {
+                dropped.add(entry);
+                return super.propose(entry);
+            }
+        };
+        assertThatThrownBy(() -> loser.ask(new Revoke("edge", "admin", ADMIN_SHA_256)))
+                .hasMessage("no token has that name");
+        Token token = control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin"));
+
+        ControlReplica.factory(Map.of())
+                .salvage()
+                .find(null, dropped.iterator(), null, lot -> control.ask(lot.request()));
+
+        assertThat(control.ask(new ReadChanges(0, true)).tokens())
+                .as("the changes after a refused revocation")
+                .containsExactly(token);
     }
 
     @Test
