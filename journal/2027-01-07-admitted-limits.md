@@ -50,7 +50,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H17 | A round trip of over 0.6 s | fixed | The waits follow the round trip. Three real nodes serve and fail over at 0.8 s; a write's 4 s still set a limit. `LongRoundTripTest`; [long-round-trip](2027-01-07-long-round-trip.md) |
 | H18 | Ten million names, and a crash in a move | speed or feature | By reading; neither half was run. The names last for over 20 years, and ext4's `large_dir` lifts the limit. The crash leaves a sound file on the data disk, which costs its space; deleting `SHARD/moving` moves it. |
 | S1 | Certificates can't be revoked | speed or feature | Revoking certificates is a feature. `ShutOutTest` shows that a removed or replaced machine is refused, but a stolen key is not; docs/security.md says so. |
-| S2 | A node that is cut off honours tokens | fixed in part | After an hour; a restart renews it. See [cut-off-node-honours-tokens](2027-01-07-cut-off-node-honours-tokens.md). |
+| S2 | A node that is cut off honours tokens | fixed | After an hour, also across restarts. See [cut-off-node-honours-tokens](2027-01-07-cut-off-node-honours-tokens.md). |
 | S3 | A restore revives tokens | fixed | See [restore-revives-tokens](2027-01-07-restore-revives-tokens.md). |
 | S4 | `admin` without `seen-tokens` | fixed | See [admin-without-its-file](2027-01-07-admin-without-its-file.md). |
 | S5 | No limit on rates | speed or feature | A limit on requests a second would be a feature. Memory and turns are already bounded by token. |
@@ -77,7 +77,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | T9 | Changes that followed failures | not a bug | By reading the four commits: the wait makes the old disk really old; the counts come from the archive's rows while the 303 clicks and their cost stay fixed; the 5 s are for a heartbeat; the damage is the test's own flip. The failover bound's later start was not re-examined. |
 | T10 | Tests skipped by the environment | fixed | .ci/run ends with .ci/list-skipped, which names each skipped test and why. It does not fail the build. |
 | T11 | Never under real faults | open | Partly done: six recorded runs had rules, tokens, top ads, hours, days, up to six days and seven nodes under real faults, outside CI. Backups, zones and torn blocks remain. [sick-node-runs](2027-01-07-sick-node-runs.md) |
-| T12 | Long runs of older code | open | After the last changes to logs and checkpoints, 20,000 new schedules of consensus ran, and 2 failed. See [checkpoint-lacks-a-file](2027-01-07-checkpoint-lacks-a-file.md). |
+| T12 | Long runs of older code | open | Of 20,000 new schedules of consensus 2 failed, and that is fixed. Then 16,500 more and 4,600 of the whole system passed, on commits before the last changes. See [checkpoint-lacks-a-file](2027-01-07-checkpoint-lacks-a-file.md). |
 | T13 | Mutants of `verify` | open | Not worked on. |
 | T14 | Times are not asserted | speed or feature | Tests assert no speed, by rule; failover times are asserted in simulated time. Measured: 8,678 writes under faults all ended within 4.8 s. The full-size runs need machines. |
 | D1 | A day may never seal | fixed in part | The exception is narrowed to a replica that serves alone while a backup, a copy or a full disk waits, and to a dispute that nobody settles. |

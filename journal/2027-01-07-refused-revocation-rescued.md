@@ -14,3 +14,5 @@ While that time stands still, this includes a token that was created afterwards.
 **What that would leave.** An entry that an earlier release logged can still be rescued so. By reading, so can the loser of two operators' simultaneous revocations of each other, which is refused only when it is applied. No fix was tried for either.
 
 **Test.** `TokenTableTest.aRevocationThatFoundNoTokenIsNotMadeAgain`, marked `@KnownIssue`.
+
+**Tried.** Refusing an unknown name before anything is logged passes the test. It was left out, because a deposed leader could then answer 404 for a token that exists. It needs a read barrier first.

@@ -34,6 +34,8 @@ Then three nodes had six cores to themselves, and were offered 2 million attempt
 
 All were exact, and no node logged a warning. So the changes above came from the shared cores. The longest seal took two and a half minutes, well past the 45 s after which a recount that stands is moved.
 
+At 1.5 million a second on ten cores, the fixes from c9752da0 to 227b398f cost nothing that shows: p99 29, 68 and 37 ms before, and 31, 34 and 37 after; CPU 4.4, 4.2 and 4.5 µs before, and 4.2, 4.7 and 4.6 after.
+
 ## Gaps (O3)
 
 At a light load, a click leader's kill or isolation stopped confirmations for 0.3 to 0.5 s, on three nodes and on five. The gaps of over 2 s on separate machines were not tried again at their load.

@@ -3,7 +3,6 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
@@ -36,7 +35,6 @@ class LostSealTest {
     private static final int MIXES = 15;
 
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 2 * MIXES);
-    private static final String NOT_READY = "a node is not ready";
 
     @Test
     void whenTheOtherHistoryIsGone() {
@@ -58,28 +56,10 @@ class LostSealTest {
         story.carriedFileChecks.forEach(Runnable::run);
     }
 
-    /** Few schedules show it, and a change to the messages may make this one miss it. */
     @Test
-    @KnownIssue(failsWith = "a follower with all of the leader's entries does not serve", isRace = true)
     void aFollowerDoesNotWaitForAnEntryOfTheLostHistory() throws IOException {
         Story story = new Story(72, List.of(ShardId.click(0), ShardId.ledger(1), ShardId.CONTROL), false);
-        try {
-            story.run(1 + story.scheduler.random().nextInt(2));
-        } catch (AssertionError e) {
-            assertThat(e).hasMessageContaining(NOT_READY);
-            List<ReplicaReport> reports = story.world.nodes().stream()
-                    .flatMap(node -> node.reports().stream())
-                    .toList();
-            assertThat(reports)
-                    .filteredOn(report -> !report.serving())
-                    .singleElement()
-                    .matches(stuck -> stuck.shard().equals(ShardId.CONTROL)
-                            && reports.stream()
-                                    .anyMatch(leader -> leader.leading()
-                                            && leader.shard().equals(stuck.shard())
-                                            && leader.appliedIndex() == stuck.appliedIndex()));
-            throw new AssertionError("a follower with all of the leader's entries does not serve", e);
-        }
+        story.run(1 + story.scheduler.random().nextInt(2));
         story.carriedFileChecks.forEach(Runnable::run);
     }
 
@@ -269,7 +249,7 @@ class LostSealTest {
 
         void awaitReady(List<Node> nodes) {
             assertThat(scheduler.runUntil(() -> nodes.stream().allMatch(Node::ready), Inspector.PATIENCE_MS))
-                    .as(NOT_READY)
+                    .as("a node is not ready")
                     .isTrue();
         }
 

@@ -43,13 +43,15 @@ final class Laggards {
     private volatile boolean readsHang;
 
     /** A replica's way to an entry that its leader had applied some time ago. */
-    private static final class Chase {
+    static final class Chase {
         final Headway headway = new Headway(CHECK_MS);
         long goal = -1;
         long tookMs;
         boolean lost;
 
         void look(long reached, long leadersIndex) {
+            // After a fork the shard may go on from a shorter history.
+            goal = Math.min(goal, leadersIndex);
             headway.look(reached, goal);
             if (reached >= goal) {
                 lost &= tookMs >= CAUGHT_UP_MS;
