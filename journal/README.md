@@ -25,6 +25,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The revoked admin token worked on a node without `seen-tokens`](2027-01-07-admin-without-its-file.md)
 - [How each admitted limit ended](2027-01-07-admitted-limits.md)
 - [The command that `status` advises stopped the replicas from following the nodes](2027-01-07-advised-replicas-stop-following.md)
+- [The advised `--verdict-id` could not be pasted](2027-01-07-advised-stem-not-quoted.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
 - [The simulation audited before a rescue had ended](2027-01-07-audit-before-the-rescue.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
@@ -39,6 +40,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A rule's range split a burst](2027-01-07-burst-split-by-range.md)
 - [A replica gave up on a carried file in silence (L6)](2027-01-07-carried-file-given-up.md)
 - [A node that no client could reach said nothing (K68)](2027-01-07-certificate-unusable.md)
+- [The simulation's check of checkpoints didn't know that a copy's wait ends](2027-01-07-check-ignores-a-copys-wait.md)
 - [A copy did without a file whose holder was only away](2027-01-07-checkpoint-lacks-a-file.md)
 - [A node whose clock was years off was shut out by TLS (K38)](2027-01-07-clock-years-off.md)
 - [A node without its cold files said that it was healthy (K3)](2027-01-07-cold-disk-not-refilled.md)
@@ -76,11 +78,13 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Forms of file that were misread (K66, and a lead on times)](2027-01-07-file-forms.md)
 - [A `void` file that is sent again under a new token voids its clicks twice](2027-01-07-file-under-a-new-token.md)
 - [A sealed day's conflicts waited for one stale replica](2027-01-07-findings-from-a-stale-replica.md)
+- [After a fork, a follower that had every entry stayed not ready](2027-01-07-follower-chases-a-lost-entry.md)
 - [The client tried each connection that a firewall had forgotten](2027-01-07-forgotten-idle-connections.md)
 - [After a fork, a rescued duplicate was billed as a second click](2027-01-07-fork-bills-a-duplicate.md)
 - [After a fork, clicks that are over a day old are not billed (open)](2027-01-07-fork-clicks-too-old.md)
 - [After a fork, a node ignored later changes of tokens](2027-01-07-fork-token-cache.md)
 - [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
+- [A fork's losing side was deleted if its node had been drained](2027-01-07-fork-witness-drained.md)
 - [A founder that is lost before the founding ends leaves a cluster that is never founded (H13, open)](2027-01-07-founder-lost-before-the-founding.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
 - [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
@@ -95,6 +99,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [An interim answer shifted every later outcome (K20)](2027-01-07-interim-answers.md)
 - [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
+- [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
 - [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
 - [A ledger leader that alone couldn't write its statement held the seal](2027-01-07-leader-without-its-statement.md)
 - [Two leads on the cluster time](2027-01-07-leads-on-time.md)
@@ -114,10 +119,12 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Errors in the manual on files and operations (M5, M6, M11 to M20, M22)](2027-01-07-manual-errors-on-files-and-operations.md)
 - [Unfinished heads ended a node](2027-01-07-many-headers.md)
 - [32 rules that applied at once ended a small node](2027-01-07-many-rules-at-once.md)
+- [Sound replicas report a mend against a seal that is about to be withdrawn](2027-01-07-mend-against-a-stale-seal.md)
 - [A mend replaced a right history with a wrong one](2027-01-07-mends-of-right-histories.md)
 - [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [From seven nodes on, a minority stopped shards (K71)](2027-01-07-minority-of-seven.md)
 - [A replica that moved kept its cold archive on the data disk (K35)](2027-01-07-moved-replica-keeps-cold-files-hot.md)
+- [A shard that had moved onto a lost machine was never revived](2027-01-07-moved-replica-never-revived.md)
 - [A reinstatement and a void shared one entry (K57)](2027-01-07-netted-verdicts.md)
 - [A new `cold.dir` freed nothing, and a runbook left out where a file is (two parts of K70)](2027-01-07-new-cold-dir-moves-nothing.md)
 - [A drain waited for a hung voter once the lead was with a newer replica](2027-01-07-new-leader-waits-for-a-hung-voter.md)
@@ -130,6 +137,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A new cluster took an old one's files beside the configuration (K39)](2027-01-07-old-node-files.md)
 - [Many old voids of unknown ids were never confirmed](2027-01-07-old-voids-never-confirmed.md)
 - [One shard without a leader took every node from the load balancer (M1)](2027-01-07-one-shard-unlists-all-nodes.md)
+- [The wait for one file used up the wait for the next](2027-01-07-one-wait-for-all-files.md)
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
 - [A file that retracted its own voids reported them as bad rows](2027-01-07-own-retraction-makes-a-bad-row.md)
@@ -139,12 +147,15 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
 - [A passing read error made `backup` delete sound snapshots](2027-01-07-read-error-deletes-snapshots.md)
+- [A node that returns from a fork is ready before its clicks are stored again (open)](2027-01-07-ready-before-the-rescue.md)
 - [A node that was cut off from one shard's leader stayed ready](2027-01-07-ready-though-cut-off.md)
 - [A reason with a comma and a second line was refused](2027-01-07-reason-of-two-lines.md)
 - [A field `received_at` switched off the checks of ids](2027-01-07-received-at-skipped-id-checks.md)
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [A refused `nodes remove` removed a node](2027-01-07-refused-remove.md)
+- [A revocation that found no token was rescued, and hit a later one](2027-01-07-refused-revocation-rescued.md)
 - [A missing archive file left the status when its day was closed](2027-01-07-relisted-file.md)
+- [The rule on zones refused a removal of several nodes halfway](2027-01-07-removal-refused-halfway.md)
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
 - [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
 - [`nodes replace` returned before the machine held anything (K6)](2027-01-07-replace-returned-early.md)
@@ -184,6 +195,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A silent connection was never replaced (K26)](2027-01-07-silent-connections.md)
 - [A node whose data connections were all silent kept its leads, or said ready](2027-01-07-silent-data-lanes.md)
 - [One silent connection ended `feed --follow`](2027-01-07-silent-read-is-never-repeated.md)
+- [After a proxy's 413, a silent shard held up the other shards' items](2027-01-07-silent-shard-holds-up-parts.md)
 - [A follower with slow reads delayed the archive](2027-01-07-slow-checker.md)
 - [A long answer could never be read over a slow link](2027-01-07-slow-download.md)
 - [A disk whose reads took 400 ms kept its leads](2027-01-07-slow-reads-keep-the-lead.md)
@@ -202,9 +214,11 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
 - [Three tests of nodes had become looser](2027-01-07-three-loosened-tests.md)
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
+- [`void` takes some titles for rows](2027-01-07-title-taken-for-a-row.md)
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
 - [A click's 201st turn has no causes (W13, open)](2027-01-07-turns-past-the-story.md)
 - [Two emptied disks of three left an intact survivor unused](2027-01-07-two-emptied-disks.md)
+- [An undo misses a rescued void that is on its way to the log](2027-01-07-undo-during-a-rescue.md)
 - [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
 - [A void stopped waiting at the leap that let its click in (K63)](2027-01-07-void-lost-at-a-leap.md)
