@@ -79,6 +79,10 @@ final class ForkSchedule {
 
     /** The same, but a new node has taken the witness's replicas before that returns. */
     void drainTheWitness() {
+        drainTheWitness(false);
+    }
+
+    void drainTheWitness(boolean lowDisk) {
         putBackMachine(() -> {
             witness.crash();
             world.network().heal();
@@ -91,10 +95,12 @@ final class ForkSchedule {
                             .allMatch(group -> group.leaders().stream()
                                     .flatMap(leader -> leader.report().stream())
                                     .anyMatch(report -> !report.voters().contains(witness.id()))));
+            witness.setDiskLow(lowDisk);
             witness.start();
             await(
                     "its replicas are gone",
                     () -> witness.dataDisk().paths("click-.*").isEmpty());
+            witness.setDiskLow(false);
         });
     }
 

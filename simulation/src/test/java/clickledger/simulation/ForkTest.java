@@ -31,6 +31,15 @@ class ForkTest {
         run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::drainTheWitness);
     }
 
+    /** Only in some schedules does the leader's log begin too late to tell. */
+    @Test
+    @KnownIssue(failsWith = "was confirmed, and doesn't count")
+    void alsoIfTheDrainedWitnessIsLowOnDisk() {
+        for (int seed = 0; seed < 100; seed++) {
+            new ForkSchedule(seed).drainTheWitness(true);
+        }
+    }
+
     @Test
     void aRevocationOfTheLosingHistoryStands() {
         assertThat(new ForkSchedule(1).revokeInLosingHistory().revoked())
