@@ -63,6 +63,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The API's description was wrong, and `local up` returned too early](2027-01-07-description-and-local-up.md)
 - [A replica that kept failing never copied another's state](2027-01-07-doubted-replica-never-copies.md)
 - [A download made its own health check late, and was restarted for ever](2027-01-07-download-restarted-for-ever.md)
+- [A drained replica fills its disk with a copy, and never goes](2027-01-07-drained-replica-fills-its-disk.md)
 - [A drained witness that is low on disk deletes a fork's only copy](2027-01-07-drained-witness-low-on-disk.md)
 - [The console saved the end mark in a CSV file](2027-01-07-end-mark-in-the-consoles-file.md)
 - [Sound nodes ran out of heap while another rebuilt (K42)](2027-01-07-entries-fill-the-heap.md)

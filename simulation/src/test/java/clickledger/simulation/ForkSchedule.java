@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -79,10 +80,10 @@ final class ForkSchedule {
 
     /** The same, but a new node has taken the witness's replicas before that returns. */
     void drainTheWitness() {
-        drainTheWitness(false);
+        drainTheWitness(_ -> {});
     }
 
-    void drainTheWitness(boolean lowDisk) {
+    void drainTheWitness(Consumer<Node> beforeItReturns) {
         putBackMachine(() -> {
             witness.crash();
             world.network().heal();
@@ -95,7 +96,7 @@ final class ForkSchedule {
                             .allMatch(group -> group.leaders().stream()
                                     .flatMap(leader -> leader.report().stream())
                                     .anyMatch(report -> !report.voters().contains(witness.id()))));
-            witness.setDiskLow(lowDisk);
+            beforeItReturns.accept(witness);
             witness.start();
             await(
                     "its replicas are gone",

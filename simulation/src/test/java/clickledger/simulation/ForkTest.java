@@ -36,7 +36,23 @@ class ForkTest {
     @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheDrainedWitnessIsLowOnDisk() {
         for (int seed = 0; seed < 100; seed++) {
-            new ForkSchedule(seed).drainTheWitness(true);
+            new ForkSchedule(seed).drainTheWitness(witness -> witness.setDiskLow(true));
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "it never happens that its replicas are gone")
+    void aDrainedReplicaGoesThoughItsCopyFillsTheDisk() {
+        for (int seed = 0; seed < 100; seed++) {
+            new ForkSchedule(seed).drainTheWitness(witness -> {
+                witness.expectDiskErrors();
+                witness.crashWhen(step -> {
+                    if (step.matches("disk: writes click-\\d+/files/.*")) {
+                        witness.dataDisk().setFull(true);
+                    }
+                    return false;
+                });
+            });
         }
     }
 
