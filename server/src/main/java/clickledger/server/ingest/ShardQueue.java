@@ -29,6 +29,9 @@ final class ShardQueue<P extends Part> {
     private final AtomicInteger unansweredItems = new AtomicInteger();
     private volatile long progressNs = System.nanoTime();
 
+    /** Whether the last message failed while the shard was stalled. The queue that this empties is no progress. */
+    private volatile boolean silent;
+
     ShardQueue(Shards shards, ShardId shard, Function<List<P>, Request<Stored>> join, int usualItems) {
         this.shards = shards;
         this.shard = shard;
@@ -59,7 +62,7 @@ final class ShardQueue<P extends Part> {
             part.refused(new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering"));
             return false;
         }
-        if (unansweredItems.getAndAdd(part.items()) == 0) {
+        if (unansweredItems.getAndAdd(part.items()) == 0 && !silent) {
             progressNs = System.nanoTime();
         }
         return true;
@@ -106,6 +109,7 @@ final class ShardQueue<P extends Part> {
 
     private void shareOut(List<P> parts, Stored stored, @Nullable Throwable failure, long startNs) {
         Refusal refusal = failure == null ? null : Refusal.of(failure);
+        silent = refusal != null && refusal.code() != Refusal.Code.OVERLOADED && isStalled();
         if (refusal == null) {
             progressNs = System.nanoTime();
             limit.answered(stored.statuses().length, startNs, progressNs);

@@ -1,0 +1,57 @@
+package clickledger.server.ingest;
+
+import static clickledger.server.http.TestClient.click;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.server.http.Bytes;
+import clickledger.server.http.FakeCluster;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ShardQueueTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final ShardQueue<ClickPart> queue = new ShardQueue<>(cluster, ShardId.click(0), ClickPart::join, 1);
+    private final Queue<CompletableFuture<Stored>> held = new ArrayDeque<>();
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** A queue that is full and not stalled gets the requests for all shards refused. */
+    @Test
+    void aSilentShardDoesNotPassForABusyOneAfterItsMessagesHaveTimedOut() {
+        cluster.on(StoreAttempts.class, (_, _) -> {
+            held.add(new CompletableFuture<>());
+            return held.element();
+        });
+        sendOne();
+        await().atMost(Duration.ofMinutes(1)).until(queue::isStalled);
+        held.remove().completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "no answer in time"));
+
+        sendOne();
+
+        assertThat(queue.isFull()).isTrue();
+        assertThat(queue.isStalled()).as("the shard still counts as failing").isTrue();
+    }
+
+    private void sendOne() {
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), 1, 0);
+        BatchParser.parse(Bytes.of(click("c").getBytes(UTF_8)), BodyFormat.JSON, batch);
+        ClickPart part = batch.parts().getFirst().part();
+        part.reportTo(new Results(1, List.of()));
+        assertThat(queue.admit(part)).isTrue();
+        queue.send(List.of(part));
+    }
+}
