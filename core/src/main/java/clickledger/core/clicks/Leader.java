@@ -42,6 +42,7 @@ final class Leader {
     private final WriteBacklog attemptBacklog;
 
     private final WriteBacklog verdictBacklog;
+    private final QueuedWaits queuedWaits = new QueuedWaits();
     private @Nullable Proposer proposer;
     private @Nullable AttemptLookups attemptLookups;
     private long refusedItems;
@@ -243,7 +244,7 @@ final class Leader {
 
     private CompletableFuture<Stored> screenAndStore(StoreVerdicts request, VoidLookups.Result found, int bytes) {
         boolean writesVersion2 = context.formatVersion() >= 2;
-        VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook(), writesVersion2);
+        VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
         CompletableFuture<Stored> answer = CompletableFuture.allOf(
                         logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
                         logIf(!screen.misses().isEmpty(), new ClickEntry.Misses(screen.misses())))
@@ -253,6 +254,7 @@ final class Leader {
                     return stored;
                 });
         verdictBacklog.add(bytes, answer);
+        queuedWaits.add(screen.waits(), answer);
         return answer.thenApply(screen::answer);
     }
 

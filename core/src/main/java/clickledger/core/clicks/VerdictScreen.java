@@ -8,6 +8,7 @@ import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -28,9 +29,15 @@ final class VerdictScreen {
     private final List<List<Candidate>> candidates = new ArrayList<>();
 
     private final List<String> misses = new ArrayList<>();
+    private final List<String> waits = new ArrayList<>();
 
     /** {@code notesMisses} says whether the log may hold {@link ClickEntry.Misses}. */
-    VerdictScreen(StoreVerdicts request, VoidLookups.Result found, Verdicts.Outlook stored, boolean notesMisses) {
+    VerdictScreen(
+            StoreVerdicts request,
+            VoidLookups.Result found,
+            Verdicts.Outlook stored,
+            QueuedWaits queued,
+            boolean notesMisses) {
         stampMs = found.stampMs();
         List<Verdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
@@ -44,12 +51,13 @@ final class VerdictScreen {
             for (int place : places) {
                 Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
+                boolean wouldWait = wouldWait(id, verdict, ofVerdict);
                 if (request.onlyIfNew()
                         && (verdict.action() == Verdict.Action.VOID
                                 ? id.holdsKey(verdict)
                                 : id.holdsRetraction(verdict))) {
                     statuses[place] = ItemStatus.DUPLICATE.code();
-                } else if (verdict.action() == Verdict.Action.VOID && !admitsVoid(id, verdict, ofVerdict)) {
+                } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
                 } else if (onlyIfFound.contains(place) && misses(id, verdict)) {
                     statuses[place] = (id.hasVoid(verdict) ? ItemStatus.UNMATCHED : ItemStatus.NO_VOID).code();
@@ -57,6 +65,10 @@ final class VerdictScreen {
                         id.assumeMiss(verdict);
                     }
                 } else {
+                    if (wouldWait) {
+                        requireRoom(id.waitingVoids() + queued.of(clickId));
+                        waits.add(clickId);
+                    }
                     keptPlaces.add(place);
                     if (place < places.getLast()) {
                         id.assume(verdict, ofVerdict);
@@ -81,6 +93,11 @@ final class VerdictScreen {
         return misses;
     }
 
+    /** The click id of each void in the {@link #group} that will wait. */
+    List<String> waits() {
+        return waits;
+    }
+
     /** The answer to the whole request, given that to the {@link #group}. */
     Stored answer(Stored ofGroup) {
         for (int i = 0; i < keptPlaces.size(); i++) {
@@ -94,9 +111,17 @@ final class VerdictScreen {
         return !id.hasVoid(retraction) || (!id.holdsRetraction(retraction) && id.hasMissed(retraction));
     }
 
-    private boolean admitsVoid(Verdicts.Rehearsal id, Verdict verdict, List<Candidate> found) {
-        return !Candidate.named(verdict, stampMs, found).isEmpty()
-                || id.holdsKey(verdict)
-                || id.waitingVoids() < ClickRules.MAX_WAITING_VOIDS;
+    private boolean wouldWait(Verdicts.Rehearsal id, Verdict verdict, List<Candidate> found) {
+        return verdict.action() == Verdict.Action.VOID
+                && Candidate.named(verdict, stampMs, found).isEmpty()
+                && !id.holdsKey(verdict);
+    }
+
+    /** Queued voids may be this one's first try, or never be stored. So they delay it, and don't get it rejected. */
+    private static void requireRoom(long waitingOrQueued) {
+        if (waitingOrQueued >= ClickRules.MAX_WAITING_VOIDS) {
+            throw new Refusal(
+                    Refusal.Code.OVERLOADED, "many other voids of one click id are being stored; send it again");
+        }
     }
 }

@@ -17,6 +17,7 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.retractionOf;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -25,6 +26,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -149,6 +151,29 @@ class VerdictBordersTest {
 
         moveTo(hour(0) + DAY_MS + 1);
         assertThat(shard.store(voidOf("yet more", "c", null))).containsExactly(PENDING);
+    }
+
+    @Test
+    void requestsThatComeAtOnceDoNotPassTheLimitTogether() {
+        CompletableFuture<Stored> first = shard.send(waitingVoids("first", "c", MAX_WAITING_VOIDS - 2));
+        CompletableFuture<Stored> fitting = shard.send(waitingVoids("fitting", "c", 1));
+        CompletableFuture<Stored> excess = shard.send(waitingVoids("excess", "c", 2));
+        CompletableFuture<Stored> other = shard.send(waitingVoids("other", "d", MAX_WAITING_VOIDS));
+
+        for (CompletableFuture<Stored> answer : List.of(first, fitting, other)) {
+            assertThat(LoneShard.statuses(shard.await(answer))).containsOnly(PENDING);
+        }
+        assertThatThrownBy(() -> shard.await(excess))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.OVERLOADED));
+        assertThat(LoneShard.statuses(shard.call(waitingVoids("excess", "c", 2))))
+                .containsExactly(PENDING, TOO_MANY_WAITING);
+    }
+
+    private static StoreVerdicts waitingVoids(String stem, String clickId, int count) {
+        return new StoreVerdicts(IntStream.range(0, count)
+                .mapToObj(i -> voidOf(stem + i, clickId, null))
+                .toList());
     }
 
     @Test
