@@ -76,6 +76,22 @@ class TokenContractTest {
     }
 
     @Test
+    void theAuditLogNamesTheRuleThatATokenRetracted() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, "2027-01-05T12:00:00Z", Map.of("shards", "1"))) {
+            Map<String, String> terms =
+                    Map.of("from", "2027-01-05T00:00:00Z", "to", "2027-01-06T00:00:00Z", "source", "farm");
+            assertThat(cluster.node(1).post("/v1/rules", terms).status()).isEqualTo(200);
+            assertThat(cluster.node(1).post("/v1/rules/1/retract", Map.of()).status())
+                    .isEqualTo(200);
+
+            String line = "POST /v1/rules/{rule}/retract by admin answered 200";
+            Path log = directory.resolve("node-1/node.log");
+            eventually().until(() -> Files.readString(log).contains(line));
+            assertThat(Files.readString(log)).contains(line + ": rule 1");
+        }
+    }
+
+    @Test
     void theAdminTokenStaysRevokedOnNodesThatComeLaterOrStartAlone(@TempDir Path keys) throws IOException {
         try (ManualCluster cluster = new ManualCluster(directory, "2027-01-05T12:00:00Z", Map.of("shards", "1"))) {
             assertThat(token(1, "revoke", "admin")).contains("admin is the last operator token");

@@ -125,10 +125,13 @@ public final class RuleRoutes {
                 Route.post("/v1/rules/{rule}/retract", "Stop a rule and withdraw all its voids")
                         .allow(Role.FRAUD)
                         .audited()
-                        .json(
-                                RuleInfo.class,
-                                call -> ask(new RuleRequests.Retract(
-                                        call.id("rule"), call.caller().name()))));
+                        .json(RuleInfo.class, this::retract));
+    }
+
+    private CompletableFuture<RuleInfo> retract(Call call) {
+        long ruleId = call.id("rule");
+        call.noteForAudit("rule " + ruleId);
+        return ask(new RuleRequests.Retract(ruleId, call.caller().name()));
     }
 
     private CompletableFuture<Preview> preview(Call call) {
