@@ -12,6 +12,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
 import clickledger.support.EmbeddedCluster;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +127,28 @@ class ColdFilesTest {
         eventually(() -> assertThat(oldArchiveFile(config))
                 .isSymbolicLink()
                 .hasSameBinaryContentAs(oldArchiveFile(cluster.config(1))));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "an old file needs no room on the restored data disk")
+    void aRestorePutsOldFilesOnTheColdDisk(@TempDir Path other) throws IOException {
+        Path backup = other.resolve("backup");
+        Path restored = other.resolve("restored");
+        clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
+
+        clickledger(
+                        "restore --set retention.hot=3d --set",
+                        "cold.dir=" + other.resolve("cold"),
+                        "--from",
+                        backup,
+                        "--dir",
+                        restored)
+                .succeeded();
+
+        Path file = oldArchiveFile(NodeConfig.read(restored.resolve("node-1/config")));
+        assertThat(file)
+                .as("an old file needs no room on the restored data disk")
+                .isSymbolicLink();
     }
 
     private static Path cold(String path) {
