@@ -1,18 +1,18 @@
-# A revocation that found no token was rescued, and hit a later one
+# A revocation that was refused was rescued
 
-**Open.**
+**Found by** a reading of the [rescue of revocations](2027-01-07-revocation-lost-in-a-fork.md), made by a model, and shown in unit tests.
 
-**Found by** a reading of the [rescue of revocations](2027-01-07-revocation-lost-in-a-fork.md), made by a model, and shown in a unit test.
+**How it showed.** A revocation is answered 404, and its replica later drops the entry. The rescue repeats it on the token that has that name in the surviving history.
+The same happened to the loser of two operators' simultaneous revocations of each other, which was answered 409.
 
-**How it shows.** A revocation is answered 404, and its replica later drops the entry. The rescue repeats it on the token that has that name in the surviving history, if that was created no later by the cluster time.
-While that time stands still, this includes a token that was created afterwards.
+**Cause.** Both were refused only when their entries were applied, and a rescue sees entries but not their outcomes.
 
-**Cause.** The name is looked up only when the entry is applied, and a rescue sees entries but not their outcomes.
+**Fix.** The leader makes every check before it logs a revocation, and takes revocations one at a time. Only a revocation can make another fail, so none that a client is refused reaches the log.
 
-**Tried.** If the leader refuses an unknown name before it logs anything, the test passes, and so do the other unit tests of tokens. There was no time to run the whole simulation with that, so it is not in.
+**A wrong guess.** The early 404 was once left out for fear that a deposed leader would give it from stale state. But these checks already run behind a read barrier.
 
-**What that would leave.** An entry that an earlier release logged can still be rescued so. By reading, so can the loser of two operators' simultaneous revocations of each other, which is refused only when it is applied. No fix was tried for either.
+**Cost.** Revocations no longer overlap: each takes a read barrier and a commit.
 
-**Test.** `TokenTableTest.aRevocationThatFoundNoTokenIsNotMadeAgain`, marked `@KnownIssue`.
+**What is left.** A refused entry that an earlier release logged looks like a confirmed one, and is still rescued if a fork drops it and the upgrade is finished by then. Leaving out all such entries would lose confirmed revocations.
 
-**Tried.** Refusing an unknown name before anything is logged passes the test. It was left out, because a deposed leader could then answer 404 for a token that exists. It needs a read barrier first.
+**Tests.** In `TokenTableTest`: `aRevocationThatFoundNoTokenIsNotMadeAgain` and `theRefusedOneOfTwoRevocationsAtOnceIsNotMadeAgain`. `aDeposedLeaderDoesNotSayThatThereIsNoSuchToken` guards the barrier.

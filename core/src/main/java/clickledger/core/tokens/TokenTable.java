@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public final class TokenTable implements Concern {
 
     /** Whether an entry has shown that every node can read volumes, and there was enough for one. */
     private boolean mayFile;
+
+    /** Completes when the leader's latest revocation has been applied, or has failed. */
+    private CompletableFuture<?> lastRevocation = CompletableFuture.completedFuture(Done.DONE);
 
     sealed interface Entry {}
 
@@ -161,12 +165,12 @@ public final class TokenTable implements Concern {
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case Create create -> log(create.by(), act -> creation(create, act));
-            case Revoke revoke -> log(revoke.by(), act -> revocation(revoke, act));
+            case Revoke revoke -> inTurn(() -> log(revoke.by(), act -> revocation(revoke, act)));
             case RevokeAgain again ->
-                control.read(() -> entryFor(again))
+                inTurn(() -> control.read(() -> entryFor(again))
                         .thenCompose(entry -> entry.isPresent()
                                 ? control.propose(entry.get()).thenApply(_ -> Done.DONE)
-                                : CompletableFuture.completedFuture(Done.DONE));
+                                : CompletableFuture.completedFuture(Done.DONE)));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
                 read.linearizable()
@@ -174,6 +178,13 @@ public final class TokenTable implements Concern {
                         : CompletableFuture.completedFuture(changesAfter(read.afterVersion()));
             default -> null;
         };
+    }
+
+    /** Only a revocation can make another fail. So one that is checked after all earlier ones is never refused when applied. */
+    private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> revocation) {
+        CompletableFuture<T> outcome = lastRevocation.thenCompose(_ -> revocation.get());
+        lastRevocation = outcome.handle((_, _) -> Done.DONE);
+        return outcome;
     }
 
     private CompletableFuture<Object> log(String by, Function<Token.Act, Entry> entry) {
@@ -202,14 +213,17 @@ public final class TokenTable implements Concern {
         }
     }
 
-    /** Checked before logging too, since a node with the setting {@code admin.token} asks again and again. */
+    /** One that is refused must not be logged, since a rescue sees entries and not their outcomes. */
     private Entry revocation(Revoke request, Token.Act act) {
+        if (isLastOperator(request.name(), request.adminSha256())) {
+            throw lastOperator(request.name());
+        }
         // A token may revoke itself, and the request may then be repeated.
         if (!request.name().equals(request.by())) {
             requireUnrevoked(request.by());
         }
-        if (isLastOperator(request.name(), request.adminSha256())) {
-            throw lastOperator(request.name());
+        if (!request.name().equals(Token.ADMIN) && !byName.containsKey(request.name())) {
+            throw noSuchToken();
         }
         return new Revoked(request.name(), act, request.adminSha256());
     }
@@ -236,6 +250,10 @@ public final class TokenTable implements Concern {
                                 .filter(admin -> admin.revoked() == null)
                                 .map(Token::name))
                 .allMatch(name::equals);
+    }
+
+    private static Refusal noSuchToken() {
+        return new Refusal(Refusal.Code.NOT_FOUND, "no token has that name");
     }
 
     private static Refusal lastOperator(String name) {
@@ -280,7 +298,7 @@ public final class TokenTable implements Concern {
         }
         Token known = adminSha256 != null && name.equals(Token.ADMIN) ? admin(adminSha256) : byName.get(name);
         if (known == null) {
-            return new Refusal(Refusal.Code.NOT_FOUND, "no token has that name");
+            return noSuchToken();
         }
         return known.revoked() == null ? put(known.revokedBy(entry.act())) : known;
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Salvage;
 import clickledger.core.tokens.Role;
@@ -18,7 +19,6 @@ import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.server.http.FakeCluster;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,7 +131,6 @@ class TokenTableTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the changes after a refused revocation")
     void aRevocationThatFoundNoTokenIsNotMadeAgain() {
         List<byte[]> dropped = new ArrayList<>();
         LoneControl loser = new LoneControl(FakeCluster.SPEC) {
@@ -152,6 +151,52 @@ class TokenTableTest {
         assertThat(control.ask(new ReadChanges(0, true)).tokens())
                 .as("the changes after a refused revocation")
                 .containsExactly(token);
+    }
+
+    @Test
+    void theRefusedOneOfTwoRevocationsAtOnceIsNotMadeAgain() {
+        List<byte[]> dropped = new ArrayList<>();
+        LoneControl loser = new LoneControl(FakeCluster.SPEC) {
+            @Override
+            public CompletableFuture<Object> propose(byte[] entry) {
+                dropped.add(entry);
+                return committed.thenCompose(_ -> super.propose(entry));
+            }
+        };
+        List.of(control, loser).forEach(history -> history.ask(OPS));
+        control.ask(new Create("heir", Role.OPERATOR, null, "heir's", "admin"));
+        committed = new CompletableFuture<>();
+        CompletableFuture<Token> one = loser.send(new Revoke("ops", "admin", ADMIN_SHA_256));
+        CompletableFuture<Token> other = loser.send(new Revoke("admin", "ops", ADMIN_SHA_256));
+        committed.complete(Done.DONE);
+        assertThat(List.of(one, other))
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(1);
+
+        ControlReplica.factory(Map.of())
+                .salvage()
+                .find(null, dropped.iterator(), null, lot -> control.ask(lot.request()));
+
+        assertThat(control.ask(new ReadChanges(0, true)).tokens())
+                .filteredOn(token -> token.revoked() != null)
+                .extracting(Token::name)
+                .containsExactly(
+                        (one.isCompletedExceptionally() ? other : one).join().name());
+    }
+
+    @Test
+    void aDeposedLeaderDoesNotSayThatThereIsNoSuchToken() {
+        leading = new CompletableFuture<>();
+        CompletableFuture<Token> answer = control.send(new Revoke("edge", "admin", ADMIN_SHA_256));
+        assertThat(answer).isNotDone();
+
+        leading.completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, "deposed"));
+
+        assertThatThrownBy(answer::join).hasMessageContaining("deposed");
+        leading = CompletableFuture.completedFuture(Done.DONE);
+        control.ask(OPS);
+        assertThat(control.ask(new Revoke("ops", "admin", ADMIN_SHA_256)).revoked())
+                .isNotNull();
     }
 
     @Test
