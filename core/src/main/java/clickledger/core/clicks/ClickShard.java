@@ -148,7 +148,7 @@ public final class ClickShard implements Replica {
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
-            case StoreVerdicts store -> writes.store(store);
+            case StoreVerdicts store -> writes.store(store, null);
             case RescuedAttempts store -> rescued.store(store);
             case RescuedVerdicts store -> rescued.store(store);
             case AdvanceClock advance -> leader.advance(advance);

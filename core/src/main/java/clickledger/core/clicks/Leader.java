@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or refuses a click shard's writes, and passes the admitted ones to the present term's {@link Proposer}. */
@@ -43,6 +44,7 @@ final class Leader {
 
     private final WriteBacklog verdictBacklog;
     private final QueuedWaits queuedWaits = new QueuedWaits();
+    private final RescueTurns turns = new RescueTurns();
     private @Nullable Proposer proposer;
     private @Nullable AttemptLookups attemptLookups;
     private long refusedItems;
@@ -82,7 +84,8 @@ final class Leader {
                         planner,
                         outbox,
                         ids.maxJoinedBytes(),
-                        stale -> lookUp(new StoreVerdicts(stale.group().verdicts()), stale.bytes(), stale.answer()))
+                        stale -> lookUp(
+                                new StoreVerdicts(stale.group().verdicts()), null, stale.bytes(), stale.answer()))
                 : null;
     }
 
@@ -108,11 +111,12 @@ final class Leader {
         return answer;
     }
 
-    CompletableFuture<Stored> store(StoreVerdicts request) {
+    /** @param isUndone only for rescued verdicts: whether the one at a place must be left out, by what has been applied */
+    CompletableFuture<Stored> store(StoreVerdicts request, @Nullable IntPredicate isUndone) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admits(verdictBacklog, request.verdicts().size(), answer)) {
-            lookUp(request, bytes, answer);
+            lookUp(request, isUndone, bytes, answer);
         }
         return answer;
     }
@@ -206,7 +210,8 @@ final class Leader {
                 && context.trustedNowMs().orElse(Long.MAX_VALUE) < spec.createdAtMs() - CREATED_AHEAD_MS;
     }
 
-    private void lookUp(StoreVerdicts request, int bytes, CompletableFuture<Stored> answer) {
+    private void lookUp(
+            StoreVerdicts request, @Nullable IntPredicate isUndone, int bytes, CompletableFuture<Stored> answer) {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
@@ -231,7 +236,7 @@ final class Leader {
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);
-                                    return screenAndStore(request, found, bytes);
+                                    return storeInTurn(request, isUndone, found, bytes);
                                 }),
                         (stored, failure) -> {
                             if (failure == null) {
@@ -242,9 +247,25 @@ final class Leader {
                         });
     }
 
-    private CompletableFuture<Stored> screenAndStore(StoreVerdicts request, VoidLookups.Result found, int bytes) {
+    private CompletableFuture<Stored> storeInTurn(
+            StoreVerdicts request, @Nullable IntPredicate isUndone, VoidLookups.Result found, int bytes) {
+        CompletableFuture<Stored> answer;
+        if (isUndone != null) {
+            answer = turns.rescue(() -> screenAndStore(request, isUndone, found, bytes));
+        } else if (request.onlyIfFound().isEmpty()) {
+            answer = screenAndStore(request, _ -> false, found, bytes);
+        } else {
+            answer = turns.undo(() -> screenAndStore(request, _ -> false, found, bytes));
+        }
+        verdictBacklog.add(bytes, answer);
+        return answer;
+    }
+
+    private CompletableFuture<Stored> screenAndStore(
+            StoreVerdicts request, IntPredicate isUndone, VoidLookups.Result found, int bytes) {
         boolean writesVersion2 = context.formatVersion() >= 2;
-        VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
+        VerdictScreen screen =
+                new VerdictScreen(request, isUndone, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
         CompletableFuture<Stored> answer = CompletableFuture.allOf(
                         logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
                         logIf(!screen.misses().isEmpty(), new ClickEntry.Misses(screen.misses())))
@@ -253,7 +274,6 @@ final class Leader {
                     enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
                     return stored;
                 });
-        verdictBacklog.add(bytes, answer);
         queuedWaits.add(screen.waits(), answer);
         return answer.thenApply(screen::answer);
     }

@@ -150,12 +150,16 @@ final class RescuedWrites {
                                         : withTimeOf(named, verdict);
                             })
                             .toList();
+                    IntPredicate isUndoneSince =
+                            place -> isUndone(rows.get(kept.get(place)), request.committed(), machine.verdictOutlook());
                     return answer(
                             rows.size(),
                             kept,
                             kept.isEmpty()
                                     ? nothing()
-                                    : writes.store(new StoreVerdicts(verdicts, List.of(), !request.committed())));
+                                    : writes.store(
+                                            new StoreVerdicts(verdicts, List.of(), !request.committed()),
+                                            isUndoneSince));
                 });
     }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -31,9 +32,13 @@ final class VerdictScreen {
     private final List<String> misses = new ArrayList<>();
     private final List<String> waits = new ArrayList<>();
 
-    /** {@code notesMisses} says whether the log may hold {@link ClickEntry.Misses}. */
+    /**
+     * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken
+     * @param notesMisses whether the log may hold {@link ClickEntry.Misses}
+     */
     VerdictScreen(
             StoreVerdicts request,
+            IntPredicate isUndone,
             VoidLookups.Result found,
             Verdicts.Outlook stored,
             QueuedWaits queued,
@@ -52,10 +57,11 @@ final class VerdictScreen {
                 Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
                 boolean wouldWait = wouldWait(id, verdict, ofVerdict);
-                if (request.onlyIfNew()
-                        && (verdict.action() == Verdict.Action.VOID
-                                ? id.holdsKey(verdict)
-                                : id.holdsRetraction(verdict))) {
+                if (isUndone.test(place)
+                        || (request.onlyIfNew()
+                                && (verdict.action() == Verdict.Action.VOID
+                                        ? id.holdsKey(verdict)
+                                        : id.holdsRetraction(verdict)))) {
                     statuses[place] = ItemStatus.DUPLICATE.code();
                 } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();

@@ -10,7 +10,6 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo finds no void, because that has been rescued and is still on its way to the log. */
 class RescuedVoidRaceTest {
+    private static final StoreVerdicts UNDO =
+            new StoreVerdicts(List.of(new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann")), List.of(0));
+
     private final LoneShard shard = LoneShard.onManualClock();
 
     @ParameterizedTest
@@ -28,15 +30,45 @@ class RescuedVoidRaceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownIssue(failsWith = "billable clicks after the undo")
     void anUndoDuringTheVoidsLookupStopsIt(boolean committed) {
+        undoDuring(beginLookup(committed));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMissThatIsOnItsWayToTheLogStopsIt(boolean committed) {
+        CompletableFuture<Stored> rescue = beginLookup(committed);
+        // The lookup ends after the undo has missed, and before the miss is applied.
+        shard.loop().holdBackground(false);
+        CompletableFuture<Stored> undo = shard.send(UNDO);
+
+        assertThat(LoneShard.statuses(shard.await(undo))).containsExactly(ItemStatus.NO_VOID);
+        shard.await(rescue);
+        assertThat(shard.netClicks()).as("billable clicks after the undo").isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUndoFindsTheVoidThatWaitsForItsEntry(boolean committed) {
+        CompletableFuture<Stored> rescue = beginLookup(committed);
+        // The next entry lingers after this one.
+        shard.advanceTo(START_MS + 3 * DAY_MS + 1);
+        shard.loop().holdBackground(false);
+        shard.loop().run(0);
+        assertThat(rescue).isNotDone();
+
+        assertThat(LoneShard.statuses(shard.call(UNDO))).containsExactly(ItemStatus.ACCEPTED);
+        assertThat(LoneShard.statuses(shard.await(rescue))).containsExactly(ItemStatus.ACCEPTED);
+        assertThat(shard.netClicks()).as("billable clicks after the undo").isOne();
+    }
+
+    /** The rescue's own search ends, and the lookup of the void's click is held. */
+    private CompletableFuture<Stored> beginLookup(boolean committed) {
         CompletableFuture<Stored> rescue = beginRescue(committed);
-        // The rescue's own search ends, and the lookup of the void's click is held.
         shard.loop().holdBackground(false);
         shard.loop().holdBackground(true);
         shard.loop().run(10);
-
-        undoDuring(rescue);
+        return rescue;
     }
 
     private CompletableFuture<Stored> beginRescue(boolean committed) {
@@ -52,9 +84,7 @@ class RescuedVoidRaceTest {
     }
 
     private void undoDuring(CompletableFuture<Stored> rescue) {
-        Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
-        assertThat(LoneShard.statuses(shard.call(new StoreVerdicts(List.of(undo), List.of(0)))))
-                .containsExactly(ItemStatus.NO_VOID);
+        assertThat(LoneShard.statuses(shard.call(UNDO))).containsExactly(ItemStatus.NO_VOID);
         assertThat(rescue).isNotDone();
 
         shard.loop().holdBackground(false);
