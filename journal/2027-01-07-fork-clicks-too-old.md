@@ -6,7 +6,28 @@
 
 **Cause.** A rescued row gets a new stamp, and a click is valid only within 24 h of its stamp.
 
-**Not fixed,** and no fix was written. One is possible, but it changes the rules of counting. These ways were weighed by reading:
+**Not fixed.** One attempt was written and run, and is unfinished. It doesn't show that no fix is possible.
+
+**The attempt.** A confirmed attempt that is too old at its rescue carries its first stamp behind its `source`, padded beyond the 128 characters that a sender may give.
+So the log, the archive and its digest need no new format. The fast path, the model and the recount's SQL each take such a row for valid.
+
+| case | result |
+|---|---|
+| The test below, with the mark taken off before rows are compared with those sent | Passes, with the model's recount |
+| The click counts once, and a void with its time finds it | Passes, once a search that finds no sure click goes on to the present |
+| A second holder returns days later | Billed twice at first. Passes once the rescue looks for the same id and time up to the present |
+| The real recount bills it as a prior-period line, and finds it for a later void | Passes. Widening `needed-attempts.sql` made every old void read all days since its click, so `needed-neighbours.sql` was widened instead |
+| A sender uses the id for a new click within a day after the rescue | **Fails.** The new click is answered `duplicate`, and is not billed. Without the attempt that click counts |
+| The id has had a new click within a day before the rescue | **Fails.** The rescued click is taken for its duplicate |
+| A rule covers the click's time | **Fails.** The click stays billed, while an ordinary click of that age is voided |
+
+**Why it was left out.** It charges for clicks that a rule should void, and loses a new click that counts today.
+
+- The id index keeps one latest attempt for each id, and the recount chains an id's attempts by their stamps. A rescued click must stand outside that chain in both, which was not written.
+- `SegmentSearch` skips segments that are stamped over a day after a filter's times. By reading, so do `Sweep`, `RuleRunner`, `RuleRewind` and `Review`, and `SegmentHistory` for the causes of entries. Segments would have to say how far back their clicks go.
+- Also not done: hiding the mark from readers, the manual's SQL, and a log entry that starts the new rule on all replicas at once. Each void that finds no click would search up to 60 days of locators instead of three.
+
+**Other ways** were weighed by reading:
 
 | way | what stands against it |
 |---|---|

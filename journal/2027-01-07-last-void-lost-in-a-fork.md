@@ -7,6 +7,12 @@ The void is left out, so the click stays billed. Sending the void again with the
 
 **Cause.** A replica can't tell whether the last entry that it drops was committed. Such a void needs its click's time to find it, and `RescuedWrites` adds one only to a void that is known to have been committed.
 
-**What was tried.** Every such void [once got the time](2027-01-07-void-stored-behind-its-undo.md). An ordinary failover then archived a row that nobody had sent, so that was narrowed, which brought this bug. No other fix was tried.
+**What was tried.** Every such void [once got the time](2027-01-07-void-stored-behind-its-undo.md). An ordinary failover then archived a row that nobody had sent, so that was narrowed, which brought this bug.
+
+Giving it the time was tried again, to see whether only the simulation's check stands against it. The test below then passes, but a client is harmed after an ordinary failover:
+a void is answered `unknown`, is rescued with a time in the last ten minutes of its click's horizon, and its unchanged retry is rejected for having another time. So it was left out.
+
+**Not tried.** A replica that drops an earlier entry too knows of a fork, and could add the time only then. That would leave the void that is the only lost entry, as in the test.
+For that one, the rules of counting would have to keep the time apart from what a retry is compared with.
 
 **Test.** `SalvageTest.alsoIfThatVoidIsTheLastEntry` is expected to fail.
