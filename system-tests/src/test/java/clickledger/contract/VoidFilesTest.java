@@ -60,6 +60,11 @@ class VoidFilesTest {
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 17, "rotated");
         storeAt(NOW, 18, "handed-over");
+        storeAt(NOW, 20, "second-look");
+        storeAt(NOW, 21, "named-too");
+        storeAt(NOW, 22, "copied");
+        storeAt(NOW, 23, "overlap");
+        storeAt(NOW, 24, "turned");
         storeAt(NOW, 190, "timeless", "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
@@ -243,6 +248,82 @@ class VoidFilesTest {
         run("void", "--retract", stems.get(0), file, second).succeeded();
         assertThat(clicksOf(18)).isOne();
         run("void", "--retract", file, second).succeeded();
+    }
+
+    @Test
+    void aRetractionFailsWhileTheVoidThatFollowedItStands() throws IOException {
+        String file = file("second-look.csv", "click_id,event_time", "second-look," + NOW);
+        run("void", file).succeeded();
+        run("void", "--retract", file).succeeded();
+        run("void", "--verdict-id=look-202701071500", file).succeeded();
+
+        assertRetractionAdvises(file, "--verdict-id=look-202701071500,");
+        assertRetractionAdvises(file("second-look.csv", "click_id", "second-look"), "--verdict-id=look-202701071500,");
+
+        run("void", "--retract", "--verdict-id=look-202701071500", file).succeeded();
+        assertThat(clicksOf(20)).isOne();
+        run("void", "--retract", file).succeeded();
+    }
+
+    @Test
+    void aRetractionFailsWhileItsTokensLaterVoidUnderANamedStemStands() throws IOException {
+        String file = file("named-too.csv", "click_id", "named-too");
+        run("void", file).succeeded();
+        run("void", "--verdict-id=again", file).succeeded();
+
+        assertRetractionAdvises(file, "--verdict-id=again,");
+
+        run("void", "--retract", "--verdict-id=again", file).succeeded();
+        assertThat(clicksOf(21)).isOne();
+    }
+
+    @Test
+    void aRetractionFailsWhileACopyHasVoidedTheClickAgain() throws IOException {
+        String file = file("copied.csv", "click_id", "copied");
+        run("void", file).succeeded();
+        run("void", "--retract", file).succeeded();
+        run("void", file("copy.csv", "click_id", "copied"), newToken("copier")).succeeded();
+
+        assertRetractionAdvises(file, "--verdict-id=copy.csv-");
+    }
+
+    @Test
+    void theLaterVoidsOfAnotherFileOrSenderFailNoRetraction() throws IOException {
+        String file = file("overlap.csv", "click_id", "overlap");
+        run("void", file).succeeded();
+        String other = file("vendor.csv", "click_id,advertiser_id,event_time", "overlap,23," + NOW);
+        run("void", other).succeeded();
+        run("void", "--verdict-id=model-7", other, newToken("detector")).succeeded();
+
+        run("void", "--retract", file).succeeded();
+        run("void", "--retract", file).succeeded();
+
+        assertThat(clicksOf(23)).isZero();
+    }
+
+    @Test
+    void aFileThatVoidsAClickAgainByAnIdOfItsOwnIsRetractedWhole() throws IOException {
+        String file = file(
+                "turned.csv",
+                "click_id,action,verdict_id,status,received_at",
+                "turned,void,,,",
+                "turned,retract,,,",
+                ("other,void,,duplicate," + NOW + "\n").repeat(200) + "turned,void,t,,");
+        run("void", file).succeeded();
+        run("void", file).succeeded();
+        assertThat(clicksOf(24)).isZero();
+
+        run("void", "--retract", file).succeeded();
+
+        assertThat(clicksOf(24)).isOne();
+    }
+
+    private static void assertRetractionAdvises(String file, String option) {
+        Command retracted = run("void", "--retract", file);
+        assertThat(retracted.exitCode())
+                .as("the exit code while the click is void")
+                .isOne();
+        assertThat(retracted.err()).contains(":2: the click stays void", option);
     }
 
     @Test

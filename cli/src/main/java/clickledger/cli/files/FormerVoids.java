@@ -8,6 +8,8 @@ import clickledger.client.Verdict;
 import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,29 +24,39 @@ import tools.jackson.databind.node.MissingNode;
  * Finds the voids that a file gave a click while its row read otherwise. A verdict id holds the row's time, and a time
  * that is near enough names the same click. So a mended file has voided it twice, under an id that can't be guessed. And an
  * id that can be guessed may be that of a void on another click with the same click id.
+ *
+ * @param undoesFile whether all of the file is retracted. A single row that retracts may well be followed by a new void
  */
-record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
+record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile) {
     private static final int NOT_FOUND = 404;
+    private static final String RULE_AUTHOR = "rule:";
 
     /**
      * The voids on a click.
      *
      * @param own the ids of the file's that stand
      * @param withdrawn the ids of the file's that are retracted
-     * @param otherTokens the names of the other tokens that gave one from the file's path that stands
+     * @param doubtful one that stands under another stem, and that the file may have given
      */
-    record Standing(List<String> own, List<String> withdrawn, List<String> otherTokens) {}
+    record Standing(
+            List<String> own,
+            List<String> withdrawn,
+            @Nullable Other doubtful) {}
+
+    /** A void under another stem, or under none. */
+    record Other(String verdictId, String author, @Nullable VerdictIds ids) {}
 
     /** It blocks. */
     Standing of(Verdict row) {
-        JsonNode story = storyOfClickOf(row);
-        Set<String> retracted = story.path("verdicts")
+        JsonNode named = story(row.clickId(), row.eventTime());
+        JsonNode story = storyOfClickOf(row, named);
+        Set<String> retracted = named.path("verdicts")
                 .valueStream()
                 .filter(verdict -> !isVoid(verdict))
                 .map(FormerVoids::idOf)
                 .collect(Collectors.toSet());
-        List<JsonNode> voids = voidsFromPath(story, row);
-        List<String> own = voids.stream()
+        List<JsonNode> fromPath = voidsFromPath(story, row);
+        List<String> own = fromPath.stream()
                 .filter(verdict -> hasIdFrom(ids, verdict))
                 .map(FormerVoids::idOf)
                 .distinct()
@@ -52,10 +64,58 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
         return new Standing(
                 own.stream().filter(id -> !retracted.contains(id)).toList(),
                 own.stream().filter(retracted::contains).toList(),
-                voids.stream()
+                Stream.concat(fromPath.stream(), givenAgain(named, row, fromPath).stream())
                         .filter(verdict -> !hasIdFrom(ids, verdict) && !retracted.contains(idOf(verdict)))
-                        .map(FormerVoids::authorOf)
-                        .toList());
+                        .filter(verdict ->
+                                !verdict.required("status").asString().equals("rejected"))
+                        .map(verdict -> new Other(idOf(verdict), authorOf(verdict), idsOf(verdict)))
+                        .findFirst()
+                        .orElse(null));
+    }
+
+    /**
+     * The voids that may be the file's, sent again under another stem: all since it was retracted, and before that the
+     * later ones of its tokens that no path explains. A rule's never is, and a user who names the stem means no other.
+     */
+    private List<JsonNode> givenAgain(JsonNode story, Verdict row, List<JsonNode> fromPath) {
+        if (!undoesFile || ids.file() == null) {
+            return List.of();
+        }
+        Set<String> fileIds = Stream.concat(
+                        Stream.of(row.verdictId()), fromPath.stream().map(FormerVoids::idOf))
+                .collect(Collectors.toSet());
+        Set<String> senders = new HashSet<>();
+        boolean wasRetracted = false;
+        List<JsonNode> again = new ArrayList<>();
+        for (JsonNode verdict : story.path("verdicts")) {
+            if (fileIds.contains(idOf(verdict))) {
+                senders.add(authorOf(verdict));
+                wasRetracted |= !isVoid(verdict);
+            } else if (isVoid(verdict)
+                    && !verdict.required("status").asString().equals("duplicate")
+                    && !authorOf(verdict).startsWith(RULE_AUTHOR)
+                    && (wasRetracted || (senders.contains(authorOf(verdict)) && !isFromAPath(verdict)))
+                    && fitsAdvertiser(row, verdict)
+                    && (row.eventTime() == null || isOnClickOf(story, verdict))) {
+                again.add(verdict);
+            }
+        }
+        return again;
+    }
+
+    private static boolean isFromAPath(JsonNode verdict) {
+        VerdictIds its = idsOf(verdict);
+        return its != null && its.isLikeAPaths();
+    }
+
+    private static @Nullable VerdictIds idsOf(JsonNode verdict) {
+        return VerdictIds.behind(idOf(verdict), advertiserOf(verdict), timeOf(verdict));
+    }
+
+    private static boolean fitsAdvertiser(Verdict row, JsonNode verdict) {
+        return row.advertiserId() == null
+                || advertiserOf(verdict) == null
+                || row.advertiserId().equals(advertiserOf(verdict));
     }
 
     private List<JsonNode> voidsFromPath(JsonNode story, Verdict row) {
@@ -66,9 +126,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                 .valueStream()
                 .filter(FormerVoids::isVoid)
                 .filter(verdict -> hasIdFrom(ids, verdict) || hasIdFrom(ids.under(authorOf(verdict)), verdict))
-                .filter(verdict -> row.advertiserId() == null
-                        || advertiserOf(verdict) == null
-                        || row.advertiserId().equals(advertiserOf(verdict)))
+                .filter(verdict -> fitsAdvertiser(row, verdict))
                 .filter(verdict -> isOnClickOf(story, verdict))
                 .toList();
     }
@@ -78,8 +136,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     }
 
     /** A row whose void has found a click means that click, whichever its id and time would name now. */
-    private JsonNode storyOfClickOf(Verdict row) {
-        JsonNode story = story(row.clickId(), row.eventTime());
+    private JsonNode storyOfClickOf(Verdict row, JsonNode story) {
         JsonNode own = story.path("verdicts")
                 .valueStream()
                 .filter(verdict -> isVoid(verdict) && idOf(verdict).equals(row.verdictId()))

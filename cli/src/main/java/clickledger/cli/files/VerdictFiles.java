@@ -47,6 +47,7 @@ public record VerdictFiles(
             @JsonIgnore boolean isListedDuplicate,
             @JsonIgnore int retractionsAbove) {}
 
+    private static final String STAYS_VOID = "stays_void";
     private static final int FAILED = 3;
     private static final int LOOK_UPS_AT_ONCE = 16;
 
@@ -69,6 +70,9 @@ public record VerdictFiles(
 
         /** How often each verdict id and click id was retracted so far, in files that may also void. */
         private final Map<List<String>, Integer> retractions = new HashMap<>();
+
+        /** Of the rows so far that {@code --retract} withdraws by an id of their own, if there are any. */
+        private @Nullable CompletableFuture<?> retractedById;
 
         /** Unknown in a dry run. */
         private @Nullable String author;
@@ -141,18 +145,26 @@ public record VerdictFiles(
 
         @Override
         public boolean mayBeRepeat(Outcome outcome) {
-            return "retracted".equals(outcome.code());
+            return "retracted".equals(outcome.code()) || STAYS_VOID.equals(outcome.code());
         }
 
-        /** A void that the file itself goes on to retract was not meant to stand. */
+        /** A void that the file itself goes on to retract was not meant to stand, and fails no retraction. */
         @Override
         public boolean isRepeat(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
             VerdictIds ofFile = item.ids();
+            if (verdict.action() != Verdict.Action.VOID) {
+                if (retractedById == null || ofFile == null) {
+                    return false;
+                }
+                retractedById.join();
+                return isNoLongerInDoubt(new FormerVoids(client, ofFile, retract), verdict);
+            }
             return retractions.getOrDefault(keyOf(verdict), 0) > item.retractionsAbove()
                     || (ofFile != null
                             && retracted.getOrDefault(List.of(ofFile.stem(), verdict.clickId()), List.of()).stream()
-                                    .anyMatch(row -> hasWithdrawn(new FormerVoids(client, ofFile), row, verdict)));
+                                    .anyMatch(row ->
+                                            hasWithdrawn(new FormerVoids(client, ofFile, retract), row, verdict)));
         }
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
@@ -169,15 +181,19 @@ public record VerdictFiles(
                 retractions.merge(keyOf(verdict), 1, Integer::sum);
             }
             VerdictIds ofFile = item.ids();
+            if (ofFile == null && retract) {
+                retractedById = retractedById == null ? outcome : CompletableFuture.allOf(retractedById, outcome);
+            }
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = outcome.thenComposeAsync(
-                        soFar -> retractFormer(new FormerVoids(client, ofFile), verdict, soFar), lookUps);
+                        soFar -> retractFormer(new FormerVoids(client, ofFile, retract), verdict, soFar), lookUps);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
                 outcome = outcome.thenCompose(answered -> answered.status() == Outcome.Status.DUPLICATE
                                 && answered.code() == null
                         ? CompletableFuture.supplyAsync(
-                                () -> checkedRepeat(new FormerVoids(client, ofFile), verdict, answered), lookUps)
+                                () -> checkedRepeat(new FormerVoids(client, ofFile, retract), verdict, answered),
+                                lookUps)
                         : CompletableFuture.completedFuture(answered));
             }
             // The last release voided a listing's duplicates, so they may have a void to withdraw, but need not.
@@ -243,10 +259,8 @@ public record VerdictFiles(
                 outcome = outcome.thenApply(own -> weightier(own, new Outcome(Outcome.Status.DUPLICATE, null, null)));
             }
             outcome = retractAlso(former.client(), row, standing.own(), outcome);
-            return standing.otherTokens().isEmpty()
-                    ? outcome
-                    : outcome.thenApply(own -> weightier(
-                            own, staysVoid(former.ids(), standing.otherTokens().getFirst())));
+            FormerVoids.Other other = standing.doubtful();
+            return other == null ? outcome : outcome.thenApply(own -> weightier(own, staysVoid(former.ids(), other)));
         } catch (ApiException failure) {
             return CompletableFuture.completedFuture(new Outcome(
                     Outcome.Status.RETRY,
@@ -255,15 +269,25 @@ public record VerdictFiles(
         }
     }
 
-    /** Only the user knows whether that was this file under an earlier token, or another person's. */
-    private static Outcome staysVoid(VerdictIds ids, String otherToken) {
+    /** Only the user knows whether that was this file, sent again, or another. */
+    private static Outcome staysVoid(VerdictIds ids, FormerVoids.Other other) {
+        VerdictIds its = other.ids();
         return new Outcome(
                 Outcome.Status.REJECTED,
-                "conflict",
-                "the click stays void, since the token " + otherToken
-                        + " voided it from this path; to withdraw that too,"
-                        + " retract with " + ids.under(otherToken).option() + ", and to leave it, with "
-                        + ids.option());
+                STAYS_VOID,
+                "the click stays void, since the token " + other.author()
+                        + " gave it a void that may be this file's too; to withdraw that, retract with "
+                        + (its == null ? "the verdict_id " + Values.quote(other.verdictId()) : its.option())
+                        + ", and to leave it, with " + ids.option());
+    }
+
+    /** If that can't be told, the row stays bad. */
+    private static boolean isNoLongerInDoubt(FormerVoids former, Verdict retraction) {
+        try {
+            return former.of(retraction).doubtful() == null;
+        } catch (ApiException _) {
+            return false;
+        }
     }
 
     private static CompletableFuture<Outcome> retractAlso(

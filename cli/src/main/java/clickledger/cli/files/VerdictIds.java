@@ -36,6 +36,17 @@ record VerdictIds(String stem, @Nullable Path file) {
         return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash, file);
     }
 
+    /** Those that give a row with this advertiser and time this id, if any do. */
+    static @Nullable VerdictIds behind(String id, @Nullable Long advertiserId, @Nullable Instant eventTime) {
+        String ending = ending(advertiserId, eventTime);
+        return id.endsWith(ending) ? named(id.substring(0, id.length() - ending.length())) : null;
+    }
+
+    /** Whether it ends in a hash, and not in a date and time that a user has put there. */
+    boolean isLikeAPaths() {
+        return stem.matches("(?s).*-(?!20\\d{10})[0-9a-f]{" + HASH_DIGITS + "}");
+    }
+
     /** The ids that these rows would have if another token sent them. */
     VerdictIds under(String author) {
         return file == null ? this : ofFile(file, author);
@@ -47,10 +58,14 @@ record VerdictIds(String stem, @Nullable Path file) {
     }
 
     String of(@Nullable Long advertiserId, @Nullable Instant eventTime) {
-        String ending = (advertiserId == null ? "" : "-a" + advertiserId)
-                + (eventTime == null ? "" : "-" + eventTime.toEpochMilli());
+        String ending = ending(advertiserId, eventTime);
         boolean fits = stem.length() + ending.length() <= MAX_ID_CHARACTERS || ending.isEmpty();
         return (fits ? stem : start(stem, MAX_NAME_CHARACTERS) + "-" + hash(stem)) + ending;
+    }
+
+    private static String ending(@Nullable Long advertiserId, @Nullable Instant eventTime) {
+        return (advertiserId == null ? "" : "-a" + advertiserId)
+                + (eventTime == null ? "" : "-" + eventTime.toEpochMilli());
     }
 
     private static String start(String text, int characters) {
