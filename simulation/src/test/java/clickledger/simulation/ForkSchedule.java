@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static clickledger.simulation.world.Invariant.CONFIRMED_IS_KEPT;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
+import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -24,6 +25,7 @@ import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,9 @@ import java.util.stream.Stream;
 /** One seed's run of the real replicas, in which one node of three is left with the only copy of confirmed clicks and voids. */
 final class ForkSchedule {
     private static final long HOUR_MS = 3_600_000;
+
+    /** As docs/internals/disks.md says. */
+    private static final int RUNS_LISTED = 1000;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -76,6 +81,55 @@ final class ForkSchedule {
                 scheduler.runFor(3000);
             }
         });
+    }
+
+    /** The same, but it starts so often that its logs no longer list the run of the witness's marks. Says whether it is believed. */
+    boolean outrunTheMarks() {
+        awaitReady(world.nodes());
+        String birth = ShardId.click(0) + "/log/raft-meta";
+        byte[] first = forgetful.dataDisk().peek(birth);
+        putBackMachine(() -> {
+            for (int starts = 0; starts <= RUNS_LISTED; starts++) {
+                forgetful.crash();
+                forgetful.start();
+                writers.sendAttempts(List.of(click()));
+                await("a write is confirmed", writers::allAnswered);
+                awaitReady(List.of(forgetful));
+            }
+        });
+        return Arrays.equals(first, forgetful.dataDisk().peek(birth));
+    }
+
+    /**
+     * All lose power. One disk comes back old, and no mark of what it lacks has survived on any node. So nothing shows it though all
+     * start, and each shard's election decides by itself which history wins.
+     */
+    void forgetTheMarks() throws IOException {
+        awaitReady(world.nodes());
+        write();
+        world.network().isolate(behind);
+        SimulatedDisk oldData = forgetful.dataDisk().copy();
+        SimulatedDisk oldConfig = forgetful.configDisk().copy();
+        byte[] oldMarks = witness.configDisk().peek(MarkFile.PEERS);
+        write();
+        world.nodes().forEach(Node::crash);
+        forgetful.promises().putBackMachine(oldData, oldConfig, false);
+        SimulatedDisk witnessConfig = witness.configDisk().copy();
+        witnessConfig.replace(MarkFile.PEERS, oldMarks);
+        witness.mount(witness.dataDisk(), witnessConfig);
+        world.network().heal();
+        for (Node node : world.nodes()) {
+            scheduler.after(random.nextInt(600), node::start);
+        }
+        write();
+        audit();
+    }
+
+    /** Whether a node has told of a second history. */
+    boolean hasForked() {
+        return world.nodes().stream()
+                .flatMap(node -> node.report().mends().stream())
+                .anyMatch(mend -> mend.kind().equals("forked_history"));
     }
 
     /** The same, but a new node has taken the witness's replicas before that returns. */

@@ -6,6 +6,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,29 @@ class ForkTest {
     @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheWitnessIsAwayForOverADay() {
         new ForkSchedule(1).putBackMachine(25 * 3_600_000L);
+    }
+
+    @Test
+    void alsoIfTheMachineHasStartedSoOftenThatNoMarkShowsIt() {
+        assertThat(new ForkSchedule(FIRST_SEED).outrunTheMarks())
+                .as("it is believed")
+                .isTrue();
+    }
+
+    @Test
+    void afterAPowerCutTookTheMarksOfAnOldDisk() {
+        LongAdder forks = new LongAdder();
+        run(schedule -> {
+            try {
+                schedule.forgetTheMarks();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            forks.add(schedule.hasForked() ? 1 : 0);
+        });
+        assertThat(forks.sum())
+                .as("schedules in which the old disk's history wins")
+                .isPositive();
     }
 
     @Test

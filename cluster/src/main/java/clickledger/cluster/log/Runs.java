@@ -26,7 +26,7 @@ public record Runs(long forgottenCount, List<Mark> ends) {
 
     public boolean covers(Mark mark) {
         int place = placeOf(mark.run());
-        return mark.count() <= (place < 0 ? forgottenCount : ends.get(place).count());
+        return place < 0 ? mark.count() <= forgottenCount : mark.isWithin(ends.get(place));
     }
 
     /** As much as a node that holds this mark needs, to see that it is covered. */

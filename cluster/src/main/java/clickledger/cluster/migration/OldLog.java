@@ -88,8 +88,8 @@ final class OldLog {
     void translate(LogFolder target, MemberId self, @Nullable OldMark mark) throws IOException {
         Write.Ballot ballot = ballot(mark);
         OldMark reached = new OldMark(self.incarnation(), OldMark.ballotOf(ballot), lastIndex());
-        if (mark != null && mark.translated().count() > reached.translated().count()) {
-            reached = mark;
+        if (mark != null) {
+            reached = reached.raisedTo(mark);
         }
         target.adopt(self, ballot, base, lastIndex() - base.index(), new Translation(), reached.translated());
     }

@@ -198,6 +198,35 @@ class FolderMigrationTest {
     }
 
     @Test
+    void alsoIfThatMachineHasVotedInALaterTermSince() throws IOException {
+        load("joint", 1, 2);
+        MemberId old = identity(rig.a.data, SHARD);
+        shortenLog(rig.a);
+        voteInALaterTerm(rig.a);
+        rig.a.config.delete("progress.marks");
+        assertThat(migrate(rig.a).restart()).isEqualTo(old);
+
+        migrate(rig.b).start();
+        rig.runUntil(() -> rig.a.failure != null);
+
+        assertThat(rig.a.open().self()).isNotEqualTo(old);
+    }
+
+    @Test
+    void aLaterVoteAloneCostsALogNothing() throws IOException {
+        load("joint", 1, 2);
+        MemberId old = identity(rig.a.data, SHARD);
+        voteInALaterTerm(rig.a);
+        assertThat(migrate(rig.a).restart()).isEqualTo(old);
+
+        migrate(rig.b).start();
+        rig.runUntil(() -> rig.a.log.isVouchedForBy(2));
+
+        assertThat(rig.a.failure).isNull();
+        assertThat(rig.a.restart()).isEqualTo(old);
+    }
+
+    @Test
     void aVolumeThatMissedTheFirstStartIsJudgedWhenItIsMounted() throws IOException {
         load("joint", 1);
         Node node = rig.a;
@@ -264,6 +293,10 @@ class FolderMigrationTest {
     private static void shortenLog(Node node) throws IOException {
         String segment = only(node.data, SHARD + "/log/.*/log_inprogress_.*");
         node.data.replace(segment, Arrays.copyOf(node.data.peek(segment), 200));
+    }
+
+    private static void voteInALaterTerm(Node node) throws IOException {
+        node.data.replace(only(node.data, SHARD + "/log/.*/raft-meta"), "term=99\nvotedFor=n3-1\n".getBytes(US_ASCII));
     }
 
     private static MemberId identity(SimulatedDisk data, ShardId shard) throws IOException {
