@@ -11,8 +11,6 @@ It is not sent, since it may be a title or have other columns.
 
 To refuse every line of the header's width would refuse each title of a plain list of ids, and those that a spreadsheet pads.
 
-**Left.** An id with no digit, or with a space, that is alone on its line is just what a title is, and is still taken for one.
-
-**Cost.** In a plain list of ids, a title such as `report-2027` is now a bad row. The other rows are sent.
+That rule erred both ways, and [was replaced](2027-01-07-title-taken-for-a-row.md).
 
 **Test.** `FileReadingTest.aRowAboveTheHeaderIsBadAndATitleIsNot`.

@@ -305,10 +305,10 @@ class VoidFilesTest {
     void aFileThatVoidsAClickAgainByAnIdOfItsOwnIsRetractedWhole() throws IOException {
         String file = file(
                 "turned.csv",
-                "click_id,action,verdict_id,status,received_at",
-                "turned,void,,,",
-                "turned,retract,,,",
-                ("other,void,,duplicate," + NOW + "\n").repeat(200) + "turned,void,t,,");
+                "click_id,action,verdict_id,status,received_at,advertiser_id,event_time",
+                "turned,void,,,,,",
+                "turned,retract,,,,,",
+                ("other,void,,duplicate," + NOW + ",1," + NOW + "\n").repeat(200) + "turned,void,t,,,,");
         run("void", file).succeeded();
         run("void", file).succeeded();
         assertThat(clicksOf(24)).isZero();
@@ -350,9 +350,9 @@ class VoidFilesTest {
     void aFileThatRetractsAVoidFromFarAboveCanBeSentAgain() throws IOException {
         String file = file(
                 "far.csv",
-                "click_id,action,status,received_at",
-                "far-above,void,accepted," + NOW,
-                ("other,void,duplicate," + NOW + "\n").repeat(60_000) + "far-above,retract,accepted," + NOW);
+                "click_id,action,status,received_at,advertiser_id,event_time",
+                "far-above,void,,,,",
+                ("other,void,duplicate," + NOW + ",1," + NOW + "\n").repeat(60_000) + "far-above,retract,,,,");
         run("void", file).succeeded();
 
         assertThat(run("void", file).succeeded().out()).contains("0 accepted, 60,002 duplicate, 0 bad");

@@ -34,8 +34,8 @@ final class CsvRows implements RowSource {
     /** Files that were joined each bring their byte order mark, which keeps the parser from taking quotes off. */
     private static final Pattern PLAIN_NAME = Pattern.compile("(?i)\uFEFF?(\"?)click[ _.-]?id\\1");
 
-    private static final Pattern DATA = Pattern.compile("(?is)\\d.*|void|retract");
-    private static final Pattern LIKELY_ID = Pattern.compile("(?=.*\\d)\\S++");
+    static final Pattern DATA = Pattern.compile("(?is)\\d.*|void|retract");
+    private static final Pattern SEPARATOR_HINT = Pattern.compile("sep=.");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
 
@@ -94,43 +94,40 @@ final class CsvRows implements RowSource {
 
     @Override
     public void read(Listener listener) throws IOException {
+        LinesAboveHeader above = new LinesAboveHeader(listener);
         for (int i = 0; i < aboveHeader.size(); i++) {
-            if (looksLikeARow(split(aboveHeader.get(i), separator))) {
-                listener.badRow(
-                        i + 1L,
-                        "it looks like a row, but is above the header; move the header to the top, or delete this line if it is a title");
+            String content = aboveHeader.get(i);
+            if (!isEmpty(content.replace(separator, ' '))
+                    && !SEPARATOR_HINT.matcher(content).matches()) {
+                List<String> values = split(content, separator);
+                // A broken quote leaves none.
+                above.add(i + 1L, content, wantedValues(values.isEmpty() ? List.of(content) : values));
             }
         }
         RowText rest = new RowText(text);
-        while (!readToABrokenRow(rest, listener)) {
+        while (!readToABrokenRow(rest, above, listener)) {
             listener.badRow(
                     line++,
                     "a quote (\") is not closed at the end of its value; double the quotes within a value, and put it in quotes");
             rest.passLines(1);
             rest.rewind();
         }
+        above.finish();
     }
 
-    /** A title lacks a required value, or has words where the id would be and at most a date beside them. */
-    private boolean looksLikeARow(List<String> values) {
+    /** None if a required one is missing. */
+    private Map<String, String> wantedValues(List<String> values) {
         Map<String, String> read = new HashMap<>();
         header.columns().forEach((field, column) -> {
             if (column < values.size() && !isEmpty(values.get(column))) {
                 read.put(field, values.get(column));
             }
         });
-        return read.keySet().containsAll(fields.required)
-                && (LIKELY_ID
-                                .matcher(read.getOrDefault(WantedFields.CLICK_ID, ""))
-                                .matches()
-                        || read.values().stream()
-                                        .filter(DATA.asMatchPredicate())
-                                        .count()
-                                > 1);
+        return read.keySet().containsAll(fields.required) ? read : Map.of();
     }
 
     /** True if there is none. Otherwise it starts at {@link #line}. */
-    private boolean readToABrokenRow(RowText rest, Listener listener) throws IOException {
+    private boolean readToABrokenRow(RowText rest, LinesAboveHeader above, Listener listener) throws IOException {
         try (JsonParser parser = CSV.reader(schema(separator)).createParser(rest)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 List<String> values = new ArrayList<>();
@@ -145,6 +142,9 @@ final class CsvRows implements RowSource {
                 if (isHeader(values)) {
                     header = CsvHeader.of(values, fields, line);
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
+                    if (header.clickIdColumn() < values.size()) {
+                        above.compareWith(values.get(header.clickIdColumn()));
+                    }
                     hand(values, listener);
                 }
                 line += lines;

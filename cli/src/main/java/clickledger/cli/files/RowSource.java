@@ -16,6 +16,9 @@ interface RowSource {
         void row(long line, Map<String, Cell> cells, @Nullable String flaw);
 
         void badRow(long line, String problem);
+
+        /** Takes what is to be said of a line that is no row. */
+        void note(long line, String remark);
     }
 
     /** Fails only if the rest of the file can't be read. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +33,9 @@ final class Upload<T> {
 
         T item(InputRow row, Path file);
 
-        /** Whether there is nothing to send for it. It counts as a duplicate. */
-        default boolean isLeftOut(T item) {
-            return false;
+        /** Null unless there is nothing to send for it. It then counts as a duplicate. */
+        default @Nullable String whyLeftOut(T item) {
+            return null;
         }
 
         CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
@@ -55,6 +56,8 @@ final class Upload<T> {
 
     private record Sent<T>(Path file, long line, @Nullable T item, CompletableFuture<Outcome> outcome) {}
 
+    private record LeftOut(long firstLine, long rows) {}
+
     private static final int MAX_UNSETTLED = 50_000;
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
@@ -69,6 +72,9 @@ final class Upload<T> {
 
     /** Failures that a row below may yet explain. */
     private final Deque<Sent<T>> doubtful = new ArrayDeque<>();
+
+    /** Of the present file, by cause. */
+    private final Map<String, LeftOut> leftOut = new LinkedHashMap<>();
 
     private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
     private long rows;
@@ -124,7 +130,7 @@ final class Upload<T> {
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }
-                        add(client, new Sent<>(file, line, item, submit(client, item)));
+                        add(client, new Sent<>(file, line, item, submit(client, line, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));
                     }
@@ -135,16 +141,26 @@ final class Upload<T> {
                     Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
                     add(client, new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
                 }
+
+                @Override
+                public void note(long line, String remark) {
+                    tell(file, line, remark);
+                }
             });
         } catch (IOException e) {
             settle(client, 0);
             throw e instanceof FileSystemException ? e : new IOException(file + ": " + e.getMessage(), e);
         }
         settle(client, 0);
+        leftOut.forEach((why, left) -> output.progress(
+                "%s: %,d rows were not sent, the first on line %d: %s", file, left.rows, left.firstLine, why));
+        leftOut.clear();
     }
 
-    private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, T item) {
-        if (kind.isLeftOut(item)) {
+    private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, long line, T item) {
+        String why = kind.whyLeftOut(item);
+        if (why != null) {
+            leftOut.merge(why, new LeftOut(line, 1), (first, _) -> new LeftOut(first.firstLine, first.rows + 1));
             return CompletableFuture.completedFuture(DUPLICATE);
         }
         if (client != null) {
@@ -186,12 +202,16 @@ final class Upload<T> {
         counts.merge(outcome.status(), 1L, Long::sum);
         if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
             String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
-            output.progress("%s:%d: %s", sent.file(), sent.line(), problem.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+            tell(sent.file(), sent.line(), problem);
         }
         if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
             progressAtNs = System.nanoTime();
             output.progress("%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
         }
+    }
+
+    private void tell(Path file, long line, String text) {
+        output.progress("%s:%d: %s", file, line, text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
     }
 
     private boolean isKnown(Sent<T> sent) {

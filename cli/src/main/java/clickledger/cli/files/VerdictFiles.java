@@ -111,6 +111,11 @@ public record VerdictFiles(
             Long advertiserId = row.optionalWholeNumber("advertiser_id");
             boolean retracts = retracts(row.optionalText("action"));
             Verdict.Action action = retracts ? Verdict.Action.RETRACT : Verdict.Action.VOID;
+            if (!retracts && isListedDuplicate(row) && (eventTime == null || advertiserId == null)) {
+                // A vendor may call a kind of fraud so, and to leave that out would bill it.
+                throw new BadRow("it may be a listing's duplicate, whose click may be an honest one; delete the row,"
+                        + " or to void that click, the status column");
+            }
             String id = row.optionalText("verdict_id");
             VerdictIds ofFile = null;
             if (id == null) {
@@ -169,8 +174,11 @@ public record VerdictFiles(
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
         @Override
-        public boolean isLeftOut(Item item) {
-            return item.isListedDuplicate() && item.verdict().action() == Verdict.Action.VOID;
+        public @Nullable String whyLeftOut(Item item) {
+            return item.isListedDuplicate() && item.verdict().action() == Verdict.Action.VOID
+                    ? "they are a listing's duplicates, which were never billed; to void the clicks that they repeat,"
+                            + " delete the status column"
+                    : null;
         }
 
         @Override

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.server.http.Csv;
-import clickledger.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -90,12 +89,64 @@ class FileReadingTest {
         assertThat(out).hasToString(CLICK.repeat(4));
     }
 
-    @Test
-    @KnownIssue(failsWith = "above the header")
-    void aTitleThatIsUnlikeTheRowsBelowIsIgnored() throws IOException {
-        run("void", "Sheet1\nclick_id\n3f2b8c1e-7a4d-4e0b-9c55-1d2e3f4a5b6c", UTF_8);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Sheet1",
+                "Лист1",
+                "suspects_2027-01-07",
+                "SuspectClicks.csv",
+                "IVT-report-Q1",
+                "2027-01-07",
+                "Suspects of 5 January",
+                "Period,2027-01-05,2027-01-06",
+                "Total,57"
+            })
+    void aTitleThatIsUnlikeTheRowsBelowIsNamedAndFailsNothing(String title) throws IOException {
+        String rows = "\n\nclick_id,event_time,advertiser_id\n3f2b8c1e-7a4d-4e0b-9c55-1d2e3f4a5b6c,,\nc1,,";
 
-        assertThat(err.toString()).isEmpty();
+        assertThat(run("void", title + rows, UTF_8)).as(err.toString()).isZero();
+
+        assertThat(err.toString())
+                .contains("rows.txt:1: '" + title + "' was taken for a title")
+                .hasLineCount(1);
+        assertThat(printed("click_id")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            abcdef,    d4e5
+            aBxQz,     d4e5
+            alice,     dave
+            Alice,     Dave
+            ad click,  my click
+            batch-17,  batch-x9k2
+            Alice,     ''
+            """)
+    void anIdAboveTheHeaderIsBadThoughItHasNoDigitOrReadsLikeWords(String above, String below) throws IOException {
+        assertThat(run("void", above + "\nclick_id\n" + (below.isEmpty() ? "" : "9f\n" + below), UTF_8))
+                .isOne();
+        assertThat(err.toString()).contains("rows.txt:1: it looks like a row");
+    }
+
+    @Test
+    void noLineThatCouldBeARowIsPassedOverInSilence() throws IOException {
+        String[] pieces = {"Sheet", "click", "a", "F", "x", "1", "2027-01-05", " ", "-", ",", ";", "\"", "é", "#"};
+        Random random = new Random(7);
+        for (int file = 0; file < 100; file++) {
+            List<String> above = Stream.generate(
+                            () -> "x" + joined(random, pieces, pieces) + oneOf(random, List.of("", "7")))
+                    .filter(line -> line.matches("[ -~]*|.*7"))
+                    .limit(20)
+                    .toList();
+            err.getBuffer().setLength(0);
+
+            run("void", String.join("\n", above) + "\nclick_id\n" + joined(random, pieces, pieces), UTF_8);
+
+            for (int line = 1; line <= above.size(); line++) {
+                assertThat(err.toString()).containsOnlyOnce("rows.txt:" + line + ": ");
+            }
+        }
     }
 
     @Test
@@ -118,7 +169,11 @@ class FileReadingTest {
             throws IOException {
         assertThat(run(command, String.join("\n", title, row, header, row), UTF_8))
                 .isOne();
-        assertThat(err.toString().lines()).hasSize(2).first().asString().contains("rows.txt:2: ", "above the header");
+        assertThat(err.toString().lines().filter(line -> !line.matches(".*rows.txt:1: .* was taken for a title.*")))
+                .hasSize(2)
+                .first()
+                .asString()
+                .contains("rows.txt:2: ", "above the header");
         assertThat(out.toString().lines()).hasSize(1);
     }
 
@@ -324,6 +379,19 @@ class FileReadingTest {
         assertThat(run("void", listing, UTF_8)).isZero();
         assertThat(run("void", "click_id,status\nflagged,duplicate\n", UTF_8)).isZero();
         assertThat(printed("click_id")).containsExactly("own", "flagged");
+    }
+
+    @Test
+    void noRowIsLeftOutInSilenceForItsStatus() throws IOException {
+        String listed = "replayed,17,4211,1799150403000,1,pub-88,2027-01-05T12:00:04Z,duplicate\n";
+        assertThat(run("void", HEADER.strip() + ",received_at,status\n" + listed.repeat(2), UTF_8))
+                .isZero();
+        assertThat(err.toString()).contains("rows.txt: 2 rows were not sent", "line 2", "status");
+
+        assertThat(run("void", "click_id,received_at,status\nflagged,2027-01-05T12:00:04Z,duplicate", UTF_8))
+                .isOne();
+        assertThat(err.toString()).contains("rows.txt:2: it may be a listing's duplicate");
+        assertThat(out.toString()).isEmpty();
     }
 
     @Test
