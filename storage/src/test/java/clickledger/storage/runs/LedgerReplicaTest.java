@@ -41,6 +41,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerReplicaTest {
     private static final long NOON_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
@@ -144,6 +146,43 @@ class LedgerReplicaTest {
         send(NOON_MS + 2, CLICK.as(DeltaRows.VOID, DAY));
 
         assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 2);
+    }
+
+    @Test
+    void norDoesItNeedThatFileBesideAVoidAndARetractionOfAnotherDay() {
+        send(NOON_MS + 1, CLICK);
+        shard.call(new SaveCheckpoint());
+        shard.loop().run(0);
+        shard.restart();
+        assertThat(shard.files().list()).isNotEmpty().allSatisfy(shard.files()::delete);
+
+        int day = DAY + 3;
+        long laterMs = NOON_MS + 3 * 86_400_000;
+        Delta today = new Delta(17, 4211, MINUTE + 3 * 1440, day, DeltaRows.ON_TIME, 1, 5000);
+        send(
+                laterMs,
+                CLICK.as(DeltaRows.VOID, day),
+                today,
+                today.as(DeltaRows.VOID, day),
+                today.as(DeltaRows.REINSTATE, day));
+
+        assertThat(shard.status().watermarkMs()).isEqualTo(laterMs);
+        assertThat(shard.mends()).isEmpty();
+    }
+
+    /** The release before would ignore such a batch in the log, and its replicas would then differ. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 2", "2, 1, 3"})
+    void anOldNumberWithANewTimeIsTakenOnlyFromFormatVersion2(int version, long lastBatch, long clicks) {
+        shard.formatVersion = version;
+        send(NOON_MS + 1, CLICK);
+        send(NOON_MS + 2, CLICK);
+        int entries = shard.log.size();
+
+        assertThat(shard.deliver(0, batchOfOneClick(1, NOON_MS + 3))).isEqualTo(lastBatch);
+
+        assertThat(shard.log).hasSize(entries + version - 1);
+        assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(clicks);
     }
 
     @Test

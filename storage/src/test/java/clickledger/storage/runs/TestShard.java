@@ -1,6 +1,7 @@
 package clickledger.storage.runs;
 
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.CountReads;
@@ -34,6 +35,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     private final LedgerLimits limits;
     private Replica replica;
     Checkpoint checkpoint;
+    int formatVersion = FormatVersion.newest();
 
     /** It takes effect at the next {@link #restart}. */
     RunStore.Factory stores = PackedRunStore::new;
@@ -112,6 +114,11 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
             checkpoint = saved;
             return Done.DONE;
         });
+    }
+
+    @Override
+    public int formatVersion() {
+        return formatVersion;
     }
 
     @Override

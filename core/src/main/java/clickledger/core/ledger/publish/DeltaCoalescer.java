@@ -3,11 +3,11 @@ package clickledger.core.ledger.publish;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Reason;
-import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Sum;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +24,7 @@ final class DeltaCoalescer {
     private final SortedDeltas deltas;
     private final boolean netsVerdicts;
     private final List<Run> earlierRuns;
+    private final IdentityHashMap<Run, RowCursor> earlierEntries = new IdentityHashMap<>();
     private final Consumer<Row> entries;
     private final Row onTime = new Row();
     private final Row late = new Row();
@@ -34,7 +35,6 @@ final class DeltaCoalescer {
     private final Sum given = new Sum();
 
     private @Nullable Amounts windowBefore;
-    private @Nullable RowCursor earlierEntries;
     private long advertiserId;
     private long adId;
     private int minute;
@@ -100,19 +100,22 @@ final class DeltaCoalescer {
         return left.clicks() >= 0 && left.costMicros().signum() >= 0;
     }
 
-    /** Windows come in the order of the runs, so one cursor serves them all. */
+    /**
+     * It opens only the runs that may have the window, since others may lie on a cold disk that hangs. Windows come in the order of
+     * the runs, so one cursor of each serves them all.
+     */
     private Amounts readWindow() {
-        if (earlierEntries == null) {
-            earlierEntries = MergedCursor.over(earlierRuns.stream()
-                    .filter(run -> deltas.mayShareWindows(run.summary()))
-                    .toList());
-        }
         int hour = Row.hourOf(minute);
         Sum total = new Sum();
-        for (boolean more = earlierEntries.seek(advertiserId, hour, adId, minute);
-                more && earlierEntries.row().compareKey(advertiserId, hour, adId, minute) == 0;
-                more = earlierEntries.next()) {
-            total.add(earlierEntries.row());
+        for (Run run : earlierRuns) {
+            if (run.summary().overlaps(minute, minute)) {
+                RowCursor earlier = earlierEntries.computeIfAbsent(run, Run::entries);
+                for (boolean more = earlier.seek(advertiserId, hour, adId, minute);
+                        more && earlier.row().compareKey(advertiserId, hour, adId, minute) == 0;
+                        more = earlier.next()) {
+                    total.add(earlier.row());
+                }
+            }
         }
         return total.amounts();
     }

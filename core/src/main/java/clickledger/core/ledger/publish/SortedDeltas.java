@@ -12,7 +12,6 @@ import static clickledger.core.ledger.Sums.periodOf;
 
 import clickledger.core.ledger.Sums;
 import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.store.RunSummary;
 
 /** A cursor over the summed deltas of one publish, sorted by window and billing period. */
 final class SortedDeltas {
@@ -97,10 +96,6 @@ final class SortedDeltas {
 
     private long field(int row, int field) {
         return fields[row * SUM_LONGS + field];
-    }
-
-    boolean mayShareWindows(RunSummary run) {
-        return Row.hourOf(run.firstMinute()) <= hours.most && Row.hourOf(run.lastMinute()) >= hours.least;
     }
 
     /** Moves to the next delta, if there is one. */
