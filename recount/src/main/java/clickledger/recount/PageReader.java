@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Reads single values of an archive file, where DuckDB would read a whole row group. It shares no code with the fast
  * path's reader: parquet-java decodes the pages. Each page's CRC-32 is checked. Rows must be asked for in rising order.
  */
-final class PageReader implements AutoCloseable {
+public final class PageReader implements AutoCloseable {
     private static final int TRAILER_BYTES = 8;
 
     private final String name;
@@ -47,6 +47,19 @@ final class PageReader implements AutoCloseable {
             file = new RandomAccessFile(path.toFile(), "r");
         } catch (IOException e) {
             throw broken(e);
+        }
+    }
+
+    /** Whether the footer of any Parquet file points to a page index, of which DuckDB tells nothing. */
+    public static boolean hasPageIndex(String name, Path path) {
+        try (PageReader reader = new PageReader(name, path)) {
+            try {
+                return reader.readFooter().getRow_groups().stream()
+                        .flatMap(group -> group.getColumns().stream())
+                        .anyMatch(chunk -> chunk.isSetColumn_index_offset() || chunk.isSetOffset_index_offset());
+            } catch (IOException | RuntimeException e) {
+                throw reader.broken(e);
+            }
         }
     }
 

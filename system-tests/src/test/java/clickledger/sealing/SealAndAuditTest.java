@@ -18,6 +18,8 @@ import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,6 +33,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.parquet.format.BoundaryOrder;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -414,6 +423,40 @@ class SealAndAuditTest {
         }
         Files.write(file, bytes);
         assertFails("has false statistics for advertiser_id", forged.verify());
+    }
+
+    /** Readers other than DuckDB skip pages by the one index, and find them by the other. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "2, false"})
+    void refusesAPageIndex(int format, boolean ofValues, @TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Path file = (format == 1 ? forged.asFormat1() : forged).named("lines-").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        int footerAt = bytes.length
+                - 8
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerAt, bytes.length));
+        ColumnChunk chunk = footer.getRow_groups().getLast().getColumns().getLast();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(bytes, 0, footerAt);
+        if (ofValues) {
+            List<ByteBuffer> zero = List.of(ByteBuffer.allocate(16));
+            Util.writeColumnIndex(new ColumnIndex(List.of(false), zero, zero, BoundaryOrder.UNORDERED), out);
+            chunk.setColumn_index_offset(footerAt).setColumn_index_length(out.size() - footerAt);
+        } else {
+            Util.writeOffsetIndex(new OffsetIndex(List.of(new PageLocation(4, 1, 0))), out);
+            chunk.setOffset_index_offset(footerAt).setOffset_index_length(out.size() - footerAt);
+        }
+        int newFooterAt = out.size();
+        Util.writeFileMetaData(footer, out);
+        out.write(ByteBuffer.allocate(8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(out.size() - newFooterAt)
+                .put(bytes, 0, 4)
+                .array());
+        Files.write(file, out.toByteArray());
+
+        assertFails(temporary.relativize(file) + " has a page index", forged.verify());
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
+import clickledger.recount.PageReader;
 import clickledger.recount.SegmentFiles;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,6 +85,7 @@ final class ShapeCheck {
                     "has false statistics for " + stated.getString(2));
             require(!stated.getBoolean(8) || !export.seal().commitsToTables(), name, "has a Bloom filter");
         });
+        require(!PageReader.hasPageIndex(name, export.path(name)), name, "has a page index");
     }
 
     /** Also checks that no value is null, and the number of rows. */
