@@ -16,14 +16,21 @@ CREATE OR REPLACE VIEW inexact AS
 
 -- The event times of a click's attempts so far. Those of two clicks never overlap, and within a click they are at most
 -- two horizons apart. So the nearest span belongs to the nearest attempt, and no void is compared with every attempt.
+-- Only voids ask, so a stretch of positions that has none of the id's is one row, however many times its attempts have.
+CREATE OR REPLACE MACRO long_stretch(place) AS place // 1048576;
+CREATE OR REPLACE MACRO short_stretch(place) AS place // 1024;
+CREATE OR REPLACE TABLE asking AS SELECT DISTINCT id_hash, long_stretch(position) AS long, short_stretch(position) AS short FROM inexact;
 CREATE OR REPLACE TABLE spans AS
     SELECT click_position, position,
-        min(event_time_ms) OVER so_far AS earliest_ms, max(event_time_ms) OVER so_far AS latest_ms
+        min(first_ms) OVER so_far AS earliest_ms, max(last_ms) OVER so_far AS latest_ms
     FROM (
-        SELECT click_position, event_time_ms, min(position) AS position
-        FROM tries
-        WHERE id_hash IN (SELECT id_hash FROM inexact)
-        GROUP BY ALL)
+        SELECT click_position, min(position) AS position, min(event_time_ms) AS first_ms, max(event_time_ms) AS last_ms
+        FROM tries t
+        LEFT JOIN (SELECT DISTINCT id_hash, long FROM asking) near ON t.id_hash = near.id_hash AND long_stretch(position) = near.long
+        LEFT JOIN asking nearer ON t.id_hash = nearer.id_hash AND short_stretch(position) = nearer.short
+        WHERE t.id_hash IN (SELECT id_hash FROM asking)
+        GROUP BY click_position, long_stretch(position),
+            if(near.long IS NULL, NULL, short_stretch(position)), if(nearer.short IS NULL, NULL, event_time_ms))
     WINDOW so_far AS (PARTITION BY click_position ORDER BY position);
 
 CREATE OR REPLACE MACRO nearest_clicks(voids) AS TABLE

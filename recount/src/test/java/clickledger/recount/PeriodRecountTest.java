@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -86,7 +85,6 @@ class PeriodRecountTest {
 
     /** Each retry has a time of its own, and the void gives that of a retry. */
     @Test
-    @KnownIssue(failsWith = "no room to judge the void")
     void norWhenThatIdIsVoided() {
         int rows = 3_000_000;
         List<SegmentFiles> manifest =
@@ -97,15 +95,23 @@ class PeriodRecountTest {
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
         try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
-            try {
-                recount.advance(_ -> manifest, Long.MAX_VALUE);
-            } catch (Database.OutOfRoomException e) {
-                assertThat(e)
-                        .hasMessageContaining("Out of Memory Error")
-                        .hasStackTraceContaining("SliceRecount.judgeSuspects");
-                throw new AssertionError("no room to judge the void", e);
-            }
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.partitions().values()).singleElement().matches(totals -> totals.voided() == 1);
+        }
+    }
+
+    /** The void is as far from the last retry's time as it may be, or a millisecond further. */
+    @Test
+    void suchAVoidStillSeesEveryRetrysTime() {
+        int rows = 1 << 20;
+        SegmentFiles retries = generate(0, rows, "repeat('x', 36)", "5", "${now} - range");
+        long horizonMs = DAY_MS + 300_000;
+        for (int further = 0; further <= 1; further++) {
+            List<SegmentFiles> manifest = List.of(retries, voidAt(rows, "${now} - " + (rows - 1 + horizonMs + further)));
+            try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
+                recount.advance(_ -> manifest, Long.MAX_VALUE);
+                assertThat(recount.partitions().values().iterator().next().voided()).isEqualTo(1 - further);
+            }
         }
     }
 
