@@ -1,17 +1,18 @@
-# A restore needs room for all cold files on the data disk (open)
+# A restore needed room for all cold files on the data disk
 
 **Found by** the independent check of the operator's tools, made by a model, as a lead.
 
-**How it shows.** `restore` with a `cold.dir` leaves a file that is past `retention.hot` on the data disk. By the manual's sizing, the cold files outgrow that disk within months.
-No disk was filled to show that. The backup stays whole, and a restore onto a larger data disk is not affected.
+**How it showed.** `restore` with a `cold.dir` left a file that is past `retention.hot` on the data disk. By the manual's sizing, the cold files outgrow that disk within months.
 
-**Cause.** `Restore.seed` writes every file to the shard's own folder, and only a running node moves files.
+**Cause.** `Restore.seed` wrote every file to the shard's own folder, and only a running node moved files.
 
-**No fix was tried.** By reading, moving each day's archive as it is restored would take off 32 of the 34 bytes an attempt, but two things stand in the way:
+**Fix.** Each old file moves on as soon as it is restored, with the code that a node uses (`ColdSeeding`). The snapshot tells the age: its stamp and last seal give the last old day, a day's manifest names
+its archive, and a ledger's checkpoint has each file's last period.
 
-- The manual lets root run `restore`, since systemd then gives the data folder to the node's user. Nothing would do that for `cold.dir`, and no replica could read its old files.
-- A ledger's files show no age by themselves. Only an open replica tells which are old.
+The manual lets root restore, since systemd gives the data folder to the node's user. Nothing does that for `cold.dir`, so root gives what it makes there to the owner of the configuration folder.
 
-`docs/sizing.md` now states the need, which is no fix.
+**Cost.** An old file is written twice, as before, but now within `restore`. The cold disk must be mounted by then.
 
-**Test.** `ColdFilesTest.aRestorePutsOldFilesOnTheColdDisk`, marked as a known issue.
+**Left.** Archive files that a checkpoint lists itself, and not through a day's manifest, stay on the data disk until the node serves.
+
+**Tests.** `ColdFilesTest.aRestorePutsOldFilesOnTheColdDisk`, which also exports the old day from the restored node, and `whatRootRestoresToTheColdDiskBelongsToTheNodesUser`.

@@ -107,10 +107,12 @@ class PeriodRecountTest {
         SegmentFiles retries = generate(0, rows, "repeat('x', 36)", "5", "${now} - range");
         long horizonMs = DAY_MS + 300_000;
         for (int further = 0; further <= 1; further++) {
-            List<SegmentFiles> manifest = List.of(retries, voidAt(rows, "${now} - " + (rows - 1 + horizonMs + further)));
+            List<SegmentFiles> manifest =
+                    List.of(retries, voidAt(rows, "${now} - " + (rows - 1 + horizonMs + further)));
             try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
                 recount.advance(_ -> manifest, Long.MAX_VALUE);
-                assertThat(recount.partitions().values().iterator().next().voided()).isEqualTo(1 - further);
+                assertThat(recount.partitions().values().iterator().next().voided())
+                        .isEqualTo(1 - further);
             }
         }
     }

@@ -4,7 +4,10 @@ import static clickledger.support.Command.clickledger;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
@@ -12,7 +15,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
 import clickledger.support.EmbeddedCluster;
-import clickledger.testkit.KnownIssue;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -130,25 +134,60 @@ class ColdFilesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "an old file needs no room on the restored data disk")
     void aRestorePutsOldFilesOnTheColdDisk(@TempDir Path other) throws IOException {
-        Path backup = other.resolve("backup");
-        Path restored = other.resolve("restored");
-        clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
+        NodeConfig config = restoreInto(other);
 
+        assertThat(oldArchiveFile(config))
+                .as("an old file needs no room on the restored data disk")
+                .isSymbolicLink();
+        assertThat(files(config.coldDir().resolve("ledger-0"), "*")).isNotEmpty();
+        assertThat(files(clickFiles(config), "attempts-*")).anyMatch(file -> Files.isRegularFile(file, NOFOLLOW_LINKS));
+        LocalCluster local = LocalCluster.open(other.resolve("restored"));
+        try {
+            local.start(Launch.PLAIN);
+            local.awaitReady();
+            Path export = other.resolve("export");
+            eventually(() -> clickledger("export --period", DAY, "--dir", local.directory(), "--out", export)
+                    .succeeded());
+            clickledger("verify", export).succeeded();
+        } finally {
+            local.kill();
+        }
+    }
+
+    /** It also runs the restore for a second time. */
+    @Test
+    void whatRootRestoresToTheColdDiskBelongsToTheNodesUser(@TempDir Path other) throws IOException {
+        assumeTrue("root".equals(System.getProperty("user.name")), "only root may give files away");
+        NodeConfig config = restoreInto(other);
+        Disks.empty(other.resolve("cold"));
+        Files.setAttribute(config.configDir(), "unix:uid", 4242);
+
+        clickledger("restore --from", other.resolve("backup"), "--config", config.configDir())
+                .succeeded();
+
+        assertThat(oldArchiveFile(config)).isSymbolicLink().isRegularFile();
+        try (Stream<Path> paths = Files.walk(other.resolve("cold"))) {
+            assertThat(paths.skip(1))
+                    .allSatisfy(path ->
+                            assertThat(Files.getAttribute(path, "unix:uid")).isEqualTo(4242));
+        }
+    }
+
+    private static NodeConfig restoreInto(Path other) throws IOException {
+        Path backup = other.resolve("backup");
+        clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
         clickledger(
-                        "restore --set retention.hot=3d --set",
+                        "restore --nodes 1 --set memory.heap=512m --set retention.hot=3d --set",
                         "cold.dir=" + other.resolve("cold"),
                         "--from",
                         backup,
                         "--dir",
-                        restored)
+                        other.resolve("restored"),
+                        "--port",
+                        Ports.free())
                 .succeeded();
-
-        Path file = oldArchiveFile(NodeConfig.read(restored.resolve("node-1/config")));
-        assertThat(file)
-                .as("an old file needs no room on the restored data disk")
-                .isSymbolicLink();
+        return NodeConfig.read(other.resolve("restored/node-1/config"));
     }
 
     private static Path cold(String path) {

@@ -134,6 +134,9 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         for (LocalNode node : nodes) {
+            // The next attempt is another cluster, with a cold folder of its own.
+            new LocalDisk(node.config().coldDir().resolve("..").normalize())
+                    .delete(node.config().coldDir().getFileName().toString());
             new LocalDisk(directory).delete(node.directory().getFileName().toString());
         }
         Files.delete(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));

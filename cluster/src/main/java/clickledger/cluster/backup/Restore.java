@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way into a new cluster. */
 public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
+    /** Takes each file as soon as it is in its shard's store. */
+    interface Placing {
+        /** The checkpoint has {@code listed}, which is the file itself or the part that names it. */
+        void place(ShardId shard, FileRef listed, FileRef file) throws IOException;
+    }
+
     /** The named snapshot or else the newest, for a new cluster that is given these settings. */
     public static Restore of(BackupFolder folder, @Nullable String name, Map<String, String> settings)
             throws IOException {
@@ -121,14 +127,21 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         long diskId = early == null
                 ? 0
                 : early.of(config.nodeId()).map(MemberId::incarnation).orElse(0L);
-        DataFolder.take(config, data -> seed(new Seeding(config, data), diskId)).close();
+        DataFolder.take(config, data -> {
+                    Seeding seeding = new Seeding(config, data);
+                    try (ColdSeeding cold = new ColdSeeding(seeding, snapshot)) {
+                        seed(seeding, diskId, cold);
+                    }
+                })
+                .close();
     }
 
+    /** Leaves every file on the given disk. */
     public void seed(Seeding seeding) throws IOException {
-        seed(seeding, 0);
+        seed(seeding, 0, (_, _, _) -> {});
     }
 
-    private void seed(Seeding seeding, long diskId) throws IOException {
+    private void seed(Seeding seeding, long diskId, Placing placing) throws IOException {
         seeding.begin(diskId);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
@@ -136,8 +149,10 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             try (Disk.Store store = seeding.openStore(shard)) {
                 for (FileRef listed : checkpoint.files()) {
                     backedUp.restore(listed, store);
+                    placing.place(shard, listed, listed);
                     for (FileRef named : backedUp.namedBy(listed)) {
                         backedUp.restore(named, store);
+                        placing.place(shard, listed, named);
                     }
                 }
             }
