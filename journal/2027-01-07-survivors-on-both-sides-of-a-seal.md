@@ -24,7 +24,6 @@ A ledger shard follows a source that gives old numbers to new times. A recount m
 A node asks again for a seal that it learned over 30 s ago. All of it needs format version 2. Nothing is on a click's path.
 
 **What stays.** Only the seals in memory can be withdrawn: at least 31.
-And if a click shard keeps all of a day's rows but loses the files that its seal carries, the seal stays without them. The bill is right, but that day's export lacks those files.
-150 schedules showed it in 4, and no fix was tried. `SealBasis` would have to ask for them too. `LostSealTest.aSealThatStaysHasItsCarriedFiles` is expected to fail.
+A seal could also [outlive its carried files](2027-01-07-seal-without-its-carried-files.md).
 
 **Test.** `LostSealTest` runs all 15 mixes of four shards, with and without the other history's return.

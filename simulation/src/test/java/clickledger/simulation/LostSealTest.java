@@ -16,7 +16,6 @@ import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -46,13 +45,27 @@ class LostSealTest {
         run(true);
     }
 
-    /** The first day's rows are all there, so its seal stays. */
+    /** The first day's rows are all there, and only the files that its seal carries are lost. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownIssue(failsWith = "lacks CarriedFile")
     void aSealThatStaysHasItsCarriedFiles(boolean fork) throws IOException {
         Story story = new Story(0, List.of(ShardId.click(0)), fork);
         story.run(2);
+        story.carriedFileChecks.forEach(Runnable::run);
+    }
+
+    @Test
+    void alsoIfTheNewestSealCarriesNothing() throws IOException {
+        Story story = new Story(0, List.of(ShardId.click(0)), false);
+        int first = story.world.spec().firstPeriod();
+        story.lose(() -> {
+            story.seal(first);
+            story.seal(first + 1);
+        });
+        story.time.advanceTo(story.time.nowMs() + 1);
+        story.seal(first + 2);
+
+        story.audit(first + 2);
         story.carriedFileChecks.forEach(Runnable::run);
     }
 
@@ -86,11 +99,8 @@ class LostSealTest {
                     .toList();
             try {
                 Story story = new Story(seed, losers, fork);
-                int days = 1 + story.scheduler.random().nextInt(2);
-                story.run(days);
-                // The first seal's files have a test of their own in this case.
-                boolean firstSealStays = days == 2 && losers.equals(List.of(ShardId.click(0)));
-                story.carriedFileChecks.stream().skip(firstSealStays ? 1 : 0).forEach(Runnable::run);
+                story.run(1 + story.scheduler.random().nextInt(2));
+                story.carriedFileChecks.forEach(Runnable::run);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -12,7 +12,6 @@ import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -26,7 +25,6 @@ class StaleSealTest {
     private final World world = new World(scheduler, setup.spec(), 3, Product.compared(setup.replicas()));
 
     @Test
-    @KnownIssue(failsWith = "differ from the recount's, and not all could be mended")
     void soundReplicasReportNoMendAgainstASealThatIsWithdrawn() throws IOException {
         world.serveNodeRequests(new ModelRecount(world, new ArchiveRows()));
         scheduler.demandOnly(EnumSet.complementOf(

@@ -101,7 +101,7 @@ public final class Periods implements Concern {
         if (sealer != null) {
             sealer.stop();
         }
-        sealer = leading ? new Sealer(control, clock, gaps, firstUnsealed(), chain.last()) : null;
+        sealer = leading ? new Sealer(control, clock, gaps, firstUnsealed(), chain) : null;
         if (sealer != null) {
             sealer.start();
         }
@@ -171,9 +171,12 @@ public final class Periods implements Concern {
         if (request.period() >= firstUnsealed()) {
             throw new Refusal(Refusal.Code.CONFLICT, BillingCalendar.name(request.period()) + " is not sealed yet");
         }
+        // The digests of a history that the shard has lost would make its sound replicas seem wrong.
         return readSeals(request.period(), request.period() + 1)
-                .thenApply(found -> new Judged.Sealed(
-                        found.getFirst().archives().get(request.shard().index()).judged()));
+                .thenCombine(
+                        new SealBasis(control).requireKept(chain, List.of(request.shard())),
+                        (found, _) -> new Judged.Sealed(
+                                found.getFirst().archives().get(request.shard().index()).judged()));
     }
 
     private int today() {

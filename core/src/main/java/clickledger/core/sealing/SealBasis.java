@@ -24,6 +24,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.io.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,16 +61,23 @@ final class SealBasis {
     }
 
     /** Fails unless every shard stands behind the newest seal, and withdraws it if one has lost its part. */
-    CompletableFuture<Done> requireKept(@Nullable Seal newest) {
+    CompletableFuture<Done> requireKept(SealChain chain) {
+        return requireKept(
+                chain,
+                context.spec().allShards().stream()
+                        .filter(shard -> !shard.equals(ShardId.CONTROL))
+                        .toList());
+    }
+
+    /** The same for some shards. */
+    CompletableFuture<Done> requireKept(SealChain chain, List<ShardId> shards) {
+        Seal newest = chain.last();
         if (newest == null
                 || context.formatVersion() < 2
                 || !newest.clusterId().equals(context.spec().clusterId())) {
             return completedFuture(Done.DONE);
         }
-        List<ShardId> shards = context.spec().allShards().stream()
-                .filter(shard -> !shard.equals(ShardId.CONTROL))
-                .toList();
-        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest)))
+        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest, chain)))
                 .thenCompose(kept -> kept.contains(false)
                         ? withdraw(newest, shards.get(kept.indexOf(false)))
                         : completedFuture(Done.DONE));
@@ -128,11 +138,31 @@ final class SealBasis {
         });
     }
 
-    private CompletableFuture<Boolean> keeps(Asked asked, Seal seal) {
+    private CompletableFuture<Boolean> keeps(Asked asked, Seal seal, SealChain chain) {
         return asked.shard().kind() == ShardId.Kind.LEDGER
                 ? asked.call(new Sealing.AskClosed(seal.period(), asked.node() == null))
                         .thenApply(Sealing.IsClosed::closed)
-                : hasCut(asked, seal.period(), seal.archives().get(asked.shard().index()));
+                : hasCut(asked, seal.period(), seal.archives().get(asked.shard().index()))
+                        .thenCompose(hasRows -> hasRows ? hasCarried(asked, seal, chain) : completedFuture(false));
+    }
+
+    /**
+     * They are logged after the rows, and no other recount would write the same bytes. A shard that has the last that were logged
+     * has all before them. Those may be an earlier seal's, but not of one from before format version 2, which nothing has watched.
+     */
+    private CompletableFuture<Boolean> hasCarried(Asked asked, Seal newest, SealChain chain) {
+        for (Seal seal : chain.seals().reversed()) {
+            if (!seal.equals(newest) && !(seal.statesDays() && seal.clusterId().equals(newest.clusterId()))) {
+                break;
+            }
+            List<CarriedFile> carried = seal.archives().get(asked.shard().index()).carried();
+            if (carried != null && !carried.isEmpty()) {
+                List<FileRef> files = carried.stream().map(CarriedFile::ref).toList();
+                return asked.call(new CarriedFiles.AskKept(seal.period(), files, asked.node() == null))
+                        .thenApply(CarriedFiles.IsKept::kept);
+            }
+        }
+        return completedFuture(true);
     }
 
     /** Whether the archive has as many rows before the period's cut, and the same ones in the period. */

@@ -22,7 +22,6 @@ import clickledger.core.time.ClusterClock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one period from its grace time to its seal, on the control shard's leader. It works in rounds. A round
@@ -42,7 +41,7 @@ final class Sealer {
     private final ClusterClock clock;
     private final GapKeeper gaps;
     private final int period;
-    private final @Nullable Seal previous;
+    private final SealChain chain;
     private final TermScope term;
     private final Waits waits;
     private final List<ShardId> ledgers;
@@ -52,13 +51,13 @@ final class Sealer {
     private final SealBasis basis;
     private boolean prepared;
 
-    Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, @Nullable Seal previous) {
+    Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, SealChain chain) {
         this.gaps = gaps;
         this.control = control;
         this.context = control.replica();
         this.clock = clock;
         this.period = period;
-        this.previous = previous;
+        this.chain = chain;
         this.term = new TermScope(context.loop());
         this.waits = new Waits(context.loop(), term);
         this.ledgers = context.spec().shards(ShardId.Kind.LEDGER);
@@ -74,7 +73,7 @@ final class Sealer {
         term.execute(this::awaitCut);
         // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
         term.execute(() -> context.loop()
-                .orStop(new Waits(context.loop(), term).until("the last seal", () -> basis.requireKept(previous))));
+                .orStop(new Waits(context.loop(), term).until("the last seal", () -> basis.requireKept(chain))));
     }
 
     /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */
@@ -126,7 +125,7 @@ final class Sealer {
             });
         }
         adjuster.overruleAllBut(recounts);
-        return basis.requireKept(previous)
+        return basis.requireKept(chain)
                 .thenCompose(_ -> each(recounters, recounter -> {
                     Result result = recounts.get(recounter.shard().index());
                     return basis.requireCurrent(recounter, period, result.archive())
@@ -140,13 +139,13 @@ final class Sealer {
                         recounts,
                         hashed,
                         gaps.gapsOf(period),
-                        previous,
+                        chain.last(),
                         context.formatVersion())));
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */
     private CompletableFuture<List<HashedPeriod>> hash(List<ClosedPeriod> closes) {
-        List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, previous);
+        List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, chain.last());
         return each(
                 ledgers,
                 ledger -> pairs.ask(

@@ -132,6 +132,7 @@ public final class Archive {
                 checks.requireNoSoundRival(segment).thenCompose(_ -> copies.copy(segment, fromNode));
             case CarriedFiles.Keep keep -> carried.keep(keep);
             case CarriedFiles.Copy copy -> carried.copy(copy);
+            case CarriedFiles.AskKept ask -> carried.areKept(ask, catalog.days());
             default ->
                 refuse(
                         Refusal.Code.INVALID,

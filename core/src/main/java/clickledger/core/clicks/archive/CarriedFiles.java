@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
+import clickledger.core.io.CheckpointPart;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -33,6 +34,16 @@ public final class CarriedFiles {
     /** The files are on the replica's disk when it answers. */
     @Format(value = "archive.copy-carried", since = 1)
     record Copy(List<FileRef> files, int fromNode) implements Request<Done> {}
+
+    /**
+     * Whether the archive names the files that a period's seal carries. With {@code current}, only the leader answers, after a
+     * read barrier.
+     */
+    @Format(value = "archive.ask-carried", since = 2)
+    public record AskKept(int period, List<FileRef> files, boolean current) implements Request<IsKept> {}
+
+    @Format(value = "archive.is-carried", since = 2)
+    public record IsKept(boolean kept) {}
 
     /** The log entry. A majority of the voters holds the files. */
     @Format(value = "click.log.carried", since = 1)
@@ -78,6 +89,25 @@ public final class CarriedFiles {
     CompletableFuture<Done> copy(Copy request) {
         return Futures.each(request.files(), file -> copy(file, request.fromNode()))
                 .thenApply(_ -> Done.DONE);
+    }
+
+    /** The files were logged after their period's cut, so only the parts of later days can name them. */
+    CompletableFuture<IsKept> areKept(AskKept request, Days closed) {
+        CompletableFuture<?> current =
+                request.current() ? context.readBarrier() : CompletableFuture.completedFuture(Done.DONE);
+        return current.thenCompose(_ -> {
+            Set<FileRef> sought = new HashSet<>(request.files());
+            listed.forEach(carried -> sought.remove(carried.file()));
+            List<ArchiveState.Day> days = closed.all();
+            return context.loop().query(() -> {
+                for (ArchiveState.Day day : days) {
+                    if (day.period() > request.period() && !sought.isEmpty()) {
+                        CheckpointPart.namedBy(context.files(), day.part()).forEach(sought::remove);
+                    }
+                }
+                return new IsKept(sought.isEmpty());
+            });
+        });
     }
 
     void apply(Kept entry, long openSegment) {
