@@ -10,6 +10,7 @@ import clickledger.core.replica.Request;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
+import clickledger.core.clicks.ids.RowSearch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ public final class Search {
     /** Every row from {@code position} on will be stamped {@code stampMs} or later. */
     @Format("search.end")
     public record End(long position, long stampMs) {}
+
+    /** Asks for the {@link RowSearch#markBefore mark} of the log at each position. */
+    @Format(value = "search.read-marks", since = 2)
+    public record ReadMarks(List<Long> positions) implements Request<Marks> {}
+
+    @Format(value = "search.marks", since = 2)
+    public record Marks(List<Long> marks) {}
 
     /** Clicks and duplicates, in the order of the log. */
     @Format("search.select-attempts")

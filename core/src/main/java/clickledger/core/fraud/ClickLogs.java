@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,21 @@ record ClickLogs(
 
     CompletableFuture<List<Search.End>> ends() {
         return each(shard -> ask(shard, new Search.ReadEnd()));
+    }
+
+    /** The pass that follows one, up to these positions. Empty if a shard has lost rows that the earlier has passed. */
+    CompletableFuture<Optional<Pass>> passAfter(Pass last, List<Long> end, long endMs) {
+        Function<@Nullable List<Long>, Pass> next =
+                marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
+        if (context.formatVersion() < 2) {
+            return CompletableFuture.completedFuture(Optional.of(next.apply(null)));
+        }
+        // One question for both, so that they are of one history.
+        return each(shard -> ask(shard, new Search.ReadMarks(List.of(last.end().get(shard), end.get(shard)))))
+                .thenApply(found -> IntStream.range(0, found.size())
+                                .allMatch(shard -> last.endsAt(shard, found.get(shard).marks().getFirst()))
+                        ? Optional.of(next.apply(found.stream().map(both -> both.marks().getLast()).toList()))
+                        : Optional.empty());
     }
 
     static List<Long> positions(List<Search.End> ends) {

@@ -1,6 +1,9 @@
 package clickledger.core.fraud;
 
 import java.util.Collections;
+import clickledger.core.io.Since;
+import org.jspecify.annotations.Nullable;
+import clickledger.core.clicks.ids.RowSearch;
 import java.util.List;
 
 /**
@@ -10,19 +13,26 @@ import java.util.List;
  * @param at where the sweep stands. It starts before {@code from} if a burst has only now passed the limit
  * @param fromMs every row at or after {@code from} has this stamp or a later one
  * @param endMs the same for {@code end}
+ * @param endMarks by which a shard shows that it still has the history that {@code end} counts in
  */
-record Pass(List<Long> from, List<Long> at, List<Long> end, long fromMs, long endMs) {
+record Pass(List<Long> from, List<Long> at, List<Long> end, long fromMs, long endMs, @Since(2) @Nullable List<Long> endMarks) {
     /** As if a pass had just ended at the start of the logs. */
     static Pass beforeFirst(int shards) {
         List<Long> start = Collections.nCopies(shards, 0L);
-        return new Pass(start, start, start, 0, 0);
+        return new Pass(start, start, start, 0, 0, null);
     }
 
     boolean isComplete() {
         return at.equals(end);
     }
 
+    /** Whether a shard that has this mark at the pass's end has the rows that were passed, as far as can be told. */
+    boolean endsAt(int shard, long mark) {
+        return mark != RowSearch.BEYOND_END
+                && (endMarks == null || mark == RowSearch.NO_MARK || mark == endMarks.get(shard));
+    }
+
     Pass movedTo(List<Long> positions) {
-        return new Pass(from, positions, end, fromMs, endMs);
+        return new Pass(from, positions, end, fromMs, endMs, endMarks);
     }
 }

@@ -205,7 +205,7 @@ final class RuleRunner {
                 : sweep;
         sweep = running;
         return running.step(table.rowsAStep())
-                .thenCompose(clicks -> record(stored, running.pass(), clicks))
+                .thenCompose(clicks -> running.isLost() ? startOver(stored) : record(stored, running.pass(), clicks))
                 .exceptionallyCompose(failure -> {
                     Refusal refusal = Refusal.of(failure);
                     if (refusal.code() != Refusal.Code.INVALID) {
@@ -213,6 +213,16 @@ final class RuleRunner {
                     }
                     return finish(stored, State.FAILED, refusal.getMessage());
                 });
+    }
+
+    /** Nothing tells where the histories part. The voids that are stored already are not stored again. */
+    private CompletableFuture<Long> startOver(Stored stored) {
+        LOG.warn("Rule {} starts over, since a click shard has lost rows that it had passed", id);
+        sweep = null;
+        checkedThroughMs = null;
+        seat.leave();
+        Work work = stored.work().next(Pass.beforeFirst(logs.starts().size()), logs.starts(), List.of());
+        return table.propose(new Stepped(id, Outcome.NEW, work)).thenApply(_ -> 0L);
     }
 
     private CompletableFuture<Long> record(Stored stored, Pass pass, List<List<Attempt>> clicks) {
@@ -311,11 +321,11 @@ final class RuleRunner {
     private CompletableFuture<Long> retract(Stored stored) {
         Work work = stored.work();
         if (!work.voidsFrom().isEmpty() && voidsEnd.isEmpty()) {
-            return logs.ends().thenApply(ends -> {
-                withdrawnTo = new ArrayList<>(work.voidsFrom());
-                voidsEnd = ClickLogs.positions(ends);
+            return logs.ends().thenApply(ClickLogs::positions).thenCompose(ends -> logs.passAfter(work.pass(), ends, 0).thenApply(next -> {
+                withdrawnTo = new ArrayList<>(next.isPresent() ? work.voidsFrom() : logs.starts());
+                voidsEnd = ends;
                 return 0L;
-            });
+            }));
         }
         if (withdrawnTo.equals(voidsEnd)) {
             return finish(stored, State.RETRACTED, null);

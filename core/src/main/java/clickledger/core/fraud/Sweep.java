@@ -38,6 +38,7 @@ final class Sweep {
 
     private long counterFromMs;
     private boolean prepared;
+    private boolean lost;
     private Pass pass;
     private ClickFilter filter;
     private int @Nullable [] buckets;
@@ -52,6 +53,11 @@ final class Sweep {
 
     Pass pass() {
         return pass;
+    }
+
+    /** Whether the last step found that a shard has lost rows which were passed. Others may have their positions. */
+    boolean isLost() {
+        return lost;
     }
 
     /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
@@ -91,11 +97,17 @@ final class Sweep {
     }
 
     private CompletableFuture<Void> beginPass(List<Search.End> ends, long nowMs) {
-        pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), nowMs);
-        return prepare(nowMs).thenRun(() -> {
-            if (offenders.containsValue(true)) {
-                pass = pass.movedTo(logs.starts());
+        return logs.passAfter(pass, ClickLogs.positions(ends), nowMs).thenCompose(next -> {
+            lost = next.isEmpty();
+            if (next.isEmpty()) {
+                return completedFuture(null);
             }
+            pass = next.get();
+            return prepare(nowMs).thenRun(() -> {
+                if (offenders.containsValue(true)) {
+                    pass = pass.movedTo(logs.starts());
+                }
+            });
         });
     }
 

@@ -179,7 +179,7 @@ final class SegmentHistory implements IdHistory {
     }
 
     /** Of the last segment that starts at or before the position; -1 if that is no longer kept. */
-    private int indexOf(long position) {
+    int indexOf(long position) {
         int low = 0;
         for (int high = segments(); low < high; ) {
             int middle = (low + high) >>> 1;
@@ -249,6 +249,10 @@ final class SegmentHistory implements IdHistory {
 
     long hashOf(String clickId) {
         return hash.of(ClickIds.pack(clickId), 0);
+    }
+
+    long endPosition() {
+        return openInfo.endPosition();
     }
 
     int segments() {

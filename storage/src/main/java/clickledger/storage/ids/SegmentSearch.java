@@ -65,6 +65,35 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         return search(fromPosition, endPosition, limit, info -> info.attempts() > 0, this::duplicateIds);
     }
 
+    @Override
+    public long markBefore(long position) {
+        if (position > history.endPosition()) {
+            return BEYOND_END;
+        }
+        long last = position - 1;
+        int index = history.indexOf(last);
+        if (index < 0) {
+            return NO_MARK;
+        }
+        List<VerdictRow> verdict = verdicts(last, position, 1).rows();
+        if (!verdict.isEmpty()) {
+            return mark(verdict.getFirst().stampMs(), verdict.getFirst().verdict().clickId());
+        }
+        SegmentInfo info = history.info(index);
+        BufferedRows rows = history.rows(index);
+        if (rows == null) {
+            ArchivedRows.Reader reader = archive.open(info.number());
+            return mark(reader.stampAt(last), reader.idAt(last));
+        }
+        StoredAttempt row = rows.storedAt((int) (last - info.firstPosition()));
+        return mark(row.stampMs(), row.attempt().clickId());
+    }
+
+    /** It is stored, so it never changes. */
+    private static long mark(long stampMs, String clickId) {
+        return (stampMs << 20) + Integer.toUnsignedLong(clickId.hashCode());
+    }
+
     private <T> Found<T> search(
             long fromPosition,
             long endPosition,

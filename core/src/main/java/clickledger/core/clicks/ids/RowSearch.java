@@ -7,6 +7,12 @@ import java.util.List;
  * about a segment at most, and gives at most {@code limit} rows. It reads files, so use it off the loop.
  */
 public interface RowSearch {
+    /** The mark of the log's start, and of a row that is no longer kept. */
+    long NO_MARK = 0;
+
+    /** The mark of a position that the log has not reached. */
+    long BEYOND_END = -1;
+
     /** The search is complete once {@code nextPosition} is its end position. */
     record Found<T>(List<T> rows, long nextPosition) {}
 
@@ -17,4 +23,7 @@ public interface RowSearch {
     Found<String> duplicateIds(long fromPosition, long endPosition, int limit);
 
     Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
+
+    /** A hash of the stamp and click id of the row before a position. It changes only if the shard loses its history. */
+    long markBefore(long position);
 }
