@@ -252,10 +252,10 @@ final class Leader {
         CompletableFuture<Stored> answer;
         if (isUndone != null) {
             answer = turns.rescue(() -> screenAndStore(request, isUndone, found, bytes));
-        } else if (request.onlyIfFound().isEmpty()) {
+        } else if (request.onlyIfFound().isEmpty() && request.verdicts().stream().noneMatch(Verdict::isVoidWithNoTime)) {
             answer = screenAndStore(request, _ -> false, found, bytes);
         } else {
-            answer = turns.undo(() -> screenAndStore(request, _ -> false, found, bytes));
+            answer = turns.afterRescues(() -> screenAndStore(request, _ -> false, found, bytes));
         }
         verdictBacklog.add(bytes, answer);
         return answer;
