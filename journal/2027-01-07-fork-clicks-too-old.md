@@ -6,9 +6,9 @@
 
 **Cause.** A rescued row gets a new stamp, and a click is valid only within 24 h of its stamp.
 
-**Not fixed.** One attempt was written and run, and is unfinished. It doesn't show that no fix is possible.
+**Not fixed.** Two attempts were written and run, and failed. They don't show that no fix is possible.
 
-**The attempt.** A confirmed attempt that is too old at its rescue carries its first stamp behind its `source`, padded beyond the 128 characters that a sender may give.
+**The first attempt.** A confirmed attempt that is too old at its rescue carries its first stamp behind its `source`, padded beyond the 128 characters that a sender may give.
 So the log, the archive and its digest need no new format. The fast path, the model and the recount's SQL each take such a row for valid.
 
 | case | result |
@@ -26,6 +26,17 @@ So the log, the archive and its digest need no new format. The fast path, the mo
 - The id index keeps one latest attempt for each id, and the recount chains an id's attempts by their stamps. A rescued click must stand outside that chain in both, which was not written.
 - `SegmentSearch` skips segments that are stamped over a day after a filter's times. By reading, so do `Sweep`, `RuleRunner`, `RuleRewind` and `Review`, and `SegmentHistory` for the causes of entries. Segments would have to say how far back their clicks go.
 - Also not done: hiding the mark from readers, the manual's SQL, and a log entry that starts the new rule on all replicas at once. Each void that finds no click would search up to 60 days of locators instead of three.
+
+**The second attempt** went on from that one. It left the click in its id's chain, and let searches and passes look 60 days back. A rule that is made after the rescue then voids the click. These cases fail on one real shard:
+
+| case | result | a cure needs |
+|---|---|---|
+| A void with the click's time reaches the winning side over 24 h before the rescue | **The voided click is billed.** The void has stopped waiting, and is reported as unmatched, perhaps in a sealed day | A rule of counting that lets a void wait for 60 days for such a click, in the fast path, the mending, the recount and the verifier |
+| A rule covers the click, and is `done` before the rescue | **The click is billed** | Finished rules must run again, and count their bursts again |
+| The sender's retry was stored in time, and the holder returns after 70 days | **Billed twice.** The index has forgotten the retry | A limit of 60 days, past which the click stays lost |
+| The click is sought by its id and time, as reviews and mends do | **It is not found** | Each such search must know which segments hold old clicks. Else they slow down for clusters that never forked |
+
+So a fix is a new version of the rules of counting, with a new field in the manifest. Each search that it overlooks turns a shortfall that is reported into a wrong charge that is not. That was judged the worse risk.
 
 **Other ways** were weighed by reading:
 

@@ -11,17 +11,17 @@ import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;
+import clickledger.testkit.CountingModel;
 import java.util.ArrayList;
 import java.util.List;
-import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
-import clickledger.core.model.ItemStatus;
-import clickledger.testkit.CountingModel;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 
 /** Checks a healed cluster's archive against itself and against what the clients were told. */
 record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
@@ -124,8 +124,9 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
 
     /** A delivery is archived more than once if its router sent it again after losing an answer. */
     private void checkAnswers(List<Truth> truths) {
-        Map<Object, List<Truth.Judged>> archived =
-                truths.stream().flatMap(truth -> truth.rows().stream().map(row -> asSent(row, truth))).collect(groupingBy(Truth.Judged::item));
+        Map<Object, List<Truth.Judged>> archived = truths.stream()
+                .flatMap(truth -> truth.rows().stream().map(row -> asSent(row, truth)))
+                .collect(groupingBy(Truth.Judged::item));
         for (Truth.Judged told : writers.confirmed) {
             List<Truth.Judged> copies = archived.getOrDefault(told.item(), List.of());
             inspector.check(

@@ -135,9 +135,8 @@ final class RescuedWrites {
                 })
                 .thenCompose(found -> {
                     Verdicts.Outlook stored = machine.verdictOutlook();
-                    List<Integer> kept = places(
-                            rows.size(),
-                            place -> !isUndone(rows.get(place), request.committed(), stored));
+                    List<Integer> kept =
+                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
                     List<Verdict> verdicts = new ArrayList<>();
                     List<String> notes = new ArrayList<>();
                     for (int place : kept) {
@@ -149,7 +148,8 @@ final class RescuedWrites {
                         }
                         verdicts.add(verdict);
                     }
-                    CompletableFuture<?> noted = notes.isEmpty() ? nothing() : context.log(new ClickEntry.Misses(notes));
+                    CompletableFuture<?> noted =
+                            notes.isEmpty() ? nothing() : context.log(new ClickEntry.Misses(notes));
                     IntPredicate isUndoneSince =
                             place -> isUndone(rows.get(kept.get(place)), request.committed(), machine.verdictOutlook());
                     return answer(

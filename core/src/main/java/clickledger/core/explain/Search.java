@@ -2,6 +2,7 @@ package clickledger.core.explain;
 
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.Format;
@@ -10,7 +11,6 @@ import clickledger.core.replica.Request;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
-import clickledger.core.clicks.ids.RowSearch;
 import org.jspecify.annotations.Nullable;
 
 /**

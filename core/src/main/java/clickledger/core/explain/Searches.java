@@ -43,7 +43,10 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
             case Search.ReadEnd _ ->
                 context.readBarrier().thenApply(_ -> new Search.End(ids.nextPosition(), shard.stampMs()));
             case Search.ReadMarks(List<Long> positions) ->
-                run(null, rows -> new Search.Marks(positions.stream().map(rows::markBefore).toList()));
+                run(
+                        null,
+                        rows -> new Search.Marks(
+                                positions.stream().map(rows::markBefore).toList()));
             case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
             case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));

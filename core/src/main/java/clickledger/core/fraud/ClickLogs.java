@@ -14,13 +14,13 @@ import clickledger.core.replica.ShardId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +76,11 @@ record ClickLogs(
         // One question for both, so that they are of one history.
         return each(shard -> ask(shard, new Search.ReadMarks(List.of(last.end().get(shard), end.get(shard)))))
                 .thenApply(found -> IntStream.range(0, found.size())
-                                .allMatch(shard -> last.endsAt(shard, found.get(shard).marks().getFirst()))
-                        ? Optional.of(next.apply(found.stream().map(both -> both.marks().getLast()).toList()))
+                                .allMatch(shard -> last.endsAt(
+                                        shard, found.get(shard).marks().getFirst()))
+                        ? Optional.of(next.apply(found.stream()
+                                .map(both -> both.marks().getLast())
+                                .toList()))
                         : Optional.empty());
     }
 

@@ -1,10 +1,10 @@
 package clickledger.core.fraud;
 
-import java.util.Collections;
-import clickledger.core.io.Since;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.io.Since;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sweep of a rule over what the click shards stored since its last. Each list has a log position for each shard.
@@ -15,7 +15,13 @@ import java.util.List;
  * @param endMs the same for {@code end}
  * @param endMarks by which a shard shows that it still has the history that {@code end} counts in
  */
-record Pass(List<Long> from, List<Long> at, List<Long> end, long fromMs, long endMs, @Since(2) @Nullable List<Long> endMarks) {
+record Pass(
+        List<Long> from,
+        List<Long> at,
+        List<Long> end,
+        long fromMs,
+        long endMs,
+        @Since(2) @Nullable List<Long> endMarks) {
     /** As if a pass had just ended at the start of the logs. */
     static Pass beforeFirst(int shards) {
         List<Long> start = Collections.nCopies(shards, 0L);

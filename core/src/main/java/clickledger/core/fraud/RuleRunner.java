@@ -321,11 +321,13 @@ final class RuleRunner {
     private CompletableFuture<Long> retract(Stored stored) {
         Work work = stored.work();
         if (!work.voidsFrom().isEmpty() && voidsEnd.isEmpty()) {
-            return logs.ends().thenApply(ClickLogs::positions).thenCompose(ends -> logs.passAfter(work.pass(), ends, 0).thenApply(next -> {
-                withdrawnTo = new ArrayList<>(next.isPresent() ? work.voidsFrom() : logs.starts());
-                voidsEnd = ends;
-                return 0L;
-            }));
+            return logs.ends()
+                    .thenApply(ClickLogs::positions)
+                    .thenCompose(ends -> logs.passAfter(work.pass(), ends, 0).thenApply(next -> {
+                        withdrawnTo = new ArrayList<>(next.isPresent() ? work.voidsFrom() : logs.starts());
+                        voidsEnd = ends;
+                        return 0L;
+                    }));
         }
         if (withdrawnTo.equals(voidsEnd)) {
             return finish(stored, State.RETRACTED, null);

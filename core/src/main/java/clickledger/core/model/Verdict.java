@@ -35,7 +35,8 @@ public record Verdict(
     }
 
     public Verdict withEventTime(@Nullable Long timeMs) {
-        return new Verdict(verdictId, clickId, action, reason, timeMs, author, advertiserId, publicReason, rulesVersion);
+        return new Verdict(
+                verdictId, clickId, action, reason, timeMs, author, advertiserId, publicReason, rulesVersion);
     }
 
     public boolean isVoidWithNoTime() {

@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.CarriedFiles;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
@@ -24,9 +27,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.clicks.archive.CarriedFiles;
-import clickledger.core.io.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +155,8 @@ final class SealBasis {
             if (!seal.equals(newest) && !(seal.statesDays() && seal.clusterId().equals(newest.clusterId()))) {
                 break;
             }
-            List<CarriedFile> carried = seal.archives().get(asked.shard().index()).carried();
+            List<CarriedFile> carried =
+                    seal.archives().get(asked.shard().index()).carried();
             if (carried != null && !carried.isEmpty()) {
                 List<FileRef> files = carried.stream().map(CarriedFile::ref).toList();
                 return asked.call(new CarriedFiles.AskKept(seal.period(), files, asked.node() == null))

@@ -12,8 +12,8 @@ import clickledger.server.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** What this node has learned of seals. A seal may be made anew after a fork, so it asks again now and then. */
 public final class SealCache {
@@ -42,7 +42,8 @@ public final class SealCache {
         Known known = kept.get(period);
         if (known != null
                 && nowNanos - known.askedNanos() < FRESH_NANOS
-                && (known.answered() || node.shards().votingNodes(ShardId.CONTROL).isEmpty())) {
+                && (known.answered()
+                        || node.shards().votingNodes(ShardId.CONTROL).isEmpty())) {
             return CompletableFuture.completedFuture(known.seal());
         }
         return node.ask(ShardId.CONTROL, new GetPeriod(period)).handle((status, failure) -> {
@@ -50,7 +51,8 @@ public final class SealCache {
                 Refusal refusal = Refusal.of(failure);
                 Known last = kept.get(period);
                 if (last != null && refusal.code() != Refusal.Code.NOT_FOUND) {
-                    // Invoices can be read while the control shard is away, and wait for it again once a leader is heard.
+                    // Invoices can be read while the control shard is away, and wait for it again once a leader is
+                    // heard.
                     kept.replace(period, last, new Known(last.seal(), nowNanos, false));
                     return last.seal();
                 }

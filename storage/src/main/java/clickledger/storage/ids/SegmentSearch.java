@@ -77,7 +77,8 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         }
         List<VerdictRow> verdict = verdicts(last, position, 1).rows();
         if (!verdict.isEmpty()) {
-            return mark(verdict.getFirst().stampMs(), verdict.getFirst().verdict().clickId());
+            return mark(
+                    verdict.getFirst().stampMs(), verdict.getFirst().verdict().clickId());
         }
         SegmentInfo info = history.info(index);
         BufferedRows rows = history.rows(index);

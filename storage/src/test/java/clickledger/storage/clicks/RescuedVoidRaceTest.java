@@ -12,8 +12,8 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo finds no void, because that has been rescued and is still on its way to the log. */

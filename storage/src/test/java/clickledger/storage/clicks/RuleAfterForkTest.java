@@ -4,11 +4,11 @@ import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.Attempt;
-import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;

@@ -1,6 +1,7 @@
 package clickledger.core.clicks.archive;
 
 import clickledger.core.clicks.archive.ArchiveState.Carried;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import clickledger.core.io.CheckpointPart;
 import org.slf4j.LoggerFactory;
 
 /**
