@@ -69,7 +69,6 @@ class BelievedLeaderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the entries that were read before the mend")
     void anEntryThatAWrongLedgerLeaderHasShownStays() {
         start(real -> WrongValue.LEDGER_ENTRY.in(real, trigger));
         trigger.arm(world);

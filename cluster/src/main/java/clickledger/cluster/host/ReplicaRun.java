@@ -42,6 +42,7 @@ final class ReplicaRun implements StateMachine {
     final RaftMember member;
     final Applier applier;
     final Witness witness;
+    final Seconding seconding;
     final HeldCheckpoints checkpoints;
     final boolean replaysAfterDispute;
     final Recovery.Start recovered;
@@ -82,6 +83,7 @@ final class ReplicaRun implements StateMachine {
         lacksRoom = services.space().isLow();
         replaysAfterDispute = services.disputesOf(shard).hasReplayedLately();
         witness = new Witness(this, services);
+        seconding = new Seconding(this, services);
         HeldFiles held = new HeldFiles(files, folder);
         checkpoints = new HeldCheckpoints(this, services, held);
         checksummedFiles = new ChecksummedFiles(

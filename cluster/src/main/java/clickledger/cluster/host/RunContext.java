@@ -118,6 +118,19 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
     }
 
     @Override
+    public void note(Claim claim) {
+        services.loop().execute(() -> run.seconding.note(claim));
+    }
+
+    /** Replicas of format version 1 note nothing. */
+    @Override
+    public CompletableFuture<Done> seconded(List<Claim> claims) {
+        return formatVersion() < 2
+                ? Steps.done()
+                : run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.seconding.await(claims), services.loop()));
+    }
+
+    @Override
     public boolean replaysAfterDispute() {
         return run.replaysAfterDispute;
     }

@@ -128,11 +128,14 @@ final class Witness {
 
     /** Whether enough replicas serve to confirm a claim. */
     boolean majorityServes() {
+        return 1 + othersThatServe().size() >= majority();
+    }
+
+    List<Integer> othersThatServe() {
         List<Integer> voters = run.member.status().voterNodes();
-        long others = services.shards().servingNodes(run.shard).stream()
+        return services.shards().servingNodes(run.shard).stream()
                 .filter(node -> node != services.self() && voters.contains(node))
-                .count();
-        return 1 + others >= majority();
+                .toList();
     }
 
     /** Whether this run has since made one of them otherwise. Only the later one is compared. */
@@ -167,7 +170,7 @@ final class Witness {
     Digests answer(ReadClaims read) {
         SortedMap<String, Long> digests = new TreeMap<>();
         read.names().stream()
-                .map(made::get)
+                .map(name -> made.getOrDefault(name, run.seconding.named(name)))
                 .filter(Objects::nonNull)
                 .forEach(claim -> digests.put(claim.name(), claim.digest()));
         return new Digests(digests);

@@ -61,6 +61,17 @@ public interface ReplicaContext extends Mends {
     /** Has the claim compared with the other replicas' within seconds. If they contradict it, this replica's state is made again. */
     void attest(Claim claim);
 
+    /** Keeps a claim on something that the leader shows or sends, for a while, so that it can be {@link #seconded}. */
+    default void note(Claim claim) {}
+
+    /**
+     * Completes once another replica has {@link #note noted} the same of each. It waits for none if no other serves, and only a
+     * few seconds for one that lags. A claim that is contradicted is {@link #attest attested}, and waits for the replays that follow.
+     */
+    default CompletableFuture<Done> seconded(List<Claim> claims) {
+        return CompletableFuture.completedFuture(Done.DONE);
+    }
+
     /** Whether this replica starts again because others contradicted it, so that it may have answered wrongly before. */
     default boolean replaysAfterDispute() {
         return false;

@@ -85,7 +85,7 @@ public final class LedgerReplica implements Replica {
             case Gather gather -> {
                 positions.apply(gather);
                 if (gather.publish()) {
-                    publish();
+                    publish(index);
                     checkpointIfDue(index);
                 } else if (positions.unsummedBytes() >= limits.unsummedBytes()) {
                     writer.sum(positions.takeUnsummed());
@@ -97,8 +97,9 @@ public final class LedgerReplica implements Replica {
                 }
                 if (positions.standsAt(correct.period(), correct.basedOn())
                         && !correct.adjustments().isEmpty()) {
-                    publish();
-                    writer.publish(List.of(positions.adjust(correct.period(), correct.round(), correct.adjustments())));
+                    publish(index);
+                    writer.publish(index, List.of(positions.adjust(correct.period(), correct.round(), correct.adjustments())));
+                    reads.catchUp();
                     context.mended(
                             Derived.COUNTS,
                             "the recount corrected " + correct.adjustments().size() + " windows of "
@@ -107,7 +108,7 @@ public final class LedgerReplica implements Replica {
                 }
             }
             case LedgerCommand.Save _ -> {
-                publish();
+                publish(index);
                 checkpoint(index);
                 return new SaveCheckpoint.Logged(index);
             }
@@ -116,18 +117,19 @@ public final class LedgerReplica implements Replica {
                         && close.period() == positions.closedThrough() + 1) {
                     positions.closeNext();
                     writer.close(close.period(), positions.reopenings());
+                    reads.catchUp();
                 }
             }
         }
         return Done.DONE;
     }
 
-    private void publish() {
+    private void publish(long index) {
         List<Draft> drafts = positions.publish();
         if (drafts.isEmpty()) {
-            writer.moveWatermark(positions.watermarkMs());
+            writer.moveWatermark(index, positions.watermarkMs());
         } else {
-            writer.publish(drafts);
+            writer.publish(index, drafts);
         }
     }
 
@@ -199,6 +201,7 @@ public final class LedgerReplica implements Replica {
     }
 
     private void stopLeading() {
+        reads.stopLeading();
         if (intake != null) {
             intake.stop();
             intake = null;

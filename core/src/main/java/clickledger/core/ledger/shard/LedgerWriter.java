@@ -42,6 +42,7 @@ final class LedgerWriter {
 
     private Map<Integer, Chain> chains = new TreeMap<>();
 
+    private List<Claim> claimsOfView = List.of();
     private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
@@ -90,12 +91,13 @@ final class LedgerWriter {
     }
 
     /** The drafts share a watermark, which holds only with all of them, so they become visible together. */
-    void publish(List<Draft> together) {
+    void publish(long index, List<Draft> together) {
         load = PendingSums.Load.NONE;
         drafts++;
         publishing.add(() -> runSet.read(context.loop()::background, view -> publish(together, view.runs()))
                 .thenAccept(made -> {
                     chains = new TreeMap<>(made.chains());
+                    noteView(index, together.getLast().number(), together.getLast().watermarkMs());
                     runSet.add(made.runs(), together.getLast().watermarkMs());
                     attestChains(together.getLast().number());
                 }));
@@ -123,8 +125,24 @@ final class LedgerWriter {
                         chain)));
     }
 
-    void moveWatermark(long watermarkMs) {
-        publishing.run(() -> runSet.show(watermarkMs));
+    void moveWatermark(long index, long watermarkMs) {
+        publishing.run(() -> {
+            noteView(index, runSet.view().lastPublish(), watermarkMs);
+            runSet.show(watermarkMs);
+        });
+    }
+
+    private void noteView(long index, long publish, long watermarkMs) {
+        claimsOfView = List.of(Claim.of(
+                Derived.LEDGER_RUN,
+                "the view of publish " + publish + " at entry " + index,
+                List.of(watermarkMs, List.copyOf(chains.values()))));
+        claimsOfView.forEach(context::note);
+    }
+
+    /** What another replica must have made before the run set's present view is shown. */
+    List<Claim> claimsOfView() {
+        return claimsOfView;
     }
 
     void close(int period, int edition) {

@@ -63,12 +63,13 @@ final class Rankings {
         large = new FairQueue(loop, LARGE);
     }
 
-    CompletableFuture<TopAds> read(String caller, ReadTopAds request) {
-        if (TopAdsQuery.readsFiles(runSet.view(), request)) {
-            return runSet.<TopAdsQuery>read(work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request))
+    /** The query names a publish of the view that is shown, so any later view answers it alike. */
+    CompletableFuture<TopAds> read(String caller, RunSet.Lease shown, ReadTopAds request) {
+        if (TopAdsQuery.readsFiles(shown.view(), request)) {
+            return shown.<TopAdsQuery>read(work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request))
                     .thenComposeAsync(query -> page(caller, query), loop);
         }
-        return page(caller, TopAdsQuery.of(runSet.view(), request));
+        return page(caller, TopAdsQuery.of(shown.view(), request));
     }
 
     private CompletableFuture<TopAds> page(String caller, TopAdsQuery query) {
@@ -127,7 +128,7 @@ final class Rankings {
                                 == query.selection().advertiserId())
                 .toList();
         BooleanSupplier wanted = () -> loop.elapsedMs() - job.askedMs < UNWANTED_AFTER_MS;
-        return runSet.withView(view -> rankChecked(new Ranker(loop, view, query, maxAds, wanted), relatives));
+        return runSet.lease().withView(view -> rankChecked(new Ranker(loop, view, query, maxAds, wanted), relatives));
     }
 
     /** Later rankings start from this one, so a wrong sum would live for as long as anyone watches. */

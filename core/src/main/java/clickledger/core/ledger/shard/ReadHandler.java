@@ -22,6 +22,7 @@ import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
 
 /** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
@@ -34,23 +35,29 @@ final class ReadHandler {
     private final LedgerWriter writer;
     private final FairQueue queries;
     private final Rankings rankings;
-    private final RecentAnswers recent = new RecentAnswers();
-    private CompletableFuture<?> inherited = CompletableFuture.completedFuture(null);
+    private RecentAnswers recent = new RecentAnswers();
+
+    /** Present while it leads. */
+    private @Nullable ShownView shown;
 
     ReadHandler(ReplicaContext context, Positions positions, LedgerWriter writer, LedgerLimits limits) {
         this.context = context;
         this.positions = positions;
         this.writer = writer;
         queries = new FairQueue(context.loop(), TURNS);
-        writer.runSet().onNewView(recent::forgetUnlessOf);
+        writer.runSet().onNewView(() -> {
+            if (shown != null) {
+                shown.offer();
+            }
+        });
         rankings = new Rankings(context, writer.runSet(), queries, limits);
     }
 
     CompletableFuture<?> handle(String caller, Request<?> request) {
         return switch (request) {
-            case CountReads.ReadCounts read -> current().thenCompose(_ -> counts(caller, read));
-            case CountReads.ReadTopAds read -> current().thenCompose(_ -> topAds(caller, read));
-            case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
+            case CountReads.ReadCounts read -> current().thenCompose(lease -> counts(caller, lease, read));
+            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read));
+            case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
@@ -82,26 +89,45 @@ final class ReadHandler {
         };
     }
 
-    /** Called when this replica begins to lead. */
+    /** Called when this replica begins to lead. An earlier leader may have shown all that it has applied. */
     void lead() {
-        inherited = writer.settled();
+        shown = new ShownView(context, writer, recent::forgetUnlessOf);
+        catchUp();
     }
 
-    /**
-     * Completes when the run set's view is at least as new as any that was ever shown. Only a leader shows anything, so it
-     * need not wait for the publishes of its own term, but an earlier leader may have shown all the others.
-     */
-    private CompletableFuture<Done> current() {
-        return context.readBarrier()
-                .thenCompose(passed ->
-                        inherited.isDone() ? inherited.thenApply(_ -> passed) : inherited.thenCompose(_ -> current()));
+    void stopLeading() {
+        ShownView ended = shown;
+        shown = null;
+        recent = new RecentAnswers();
+        if (ended != null) {
+            ended.end();
+        }
     }
 
-    private CompletableFuture<CountReads.Counts> counts(String caller, CountReads.ReadCounts read) {
+    /** Later reads wait for all that has been applied, as those after a seal must. */
+    void catchUp() {
+        if (shown != null) {
+            shown.catchUp();
+        }
+    }
+
+    /** Gives a view that is at least as new as any that was ever shown, for use at once. */
+    private CompletableFuture<RunSet.Lease> current() {
+        return context.readBarrier().thenCompose(_ -> {
+            ShownView view = shown;
+            if (view == null) {
+                throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
+            }
+            CompletableFuture<Done> caughtUp = view.caughtUp();
+            return caughtUp.isDone() ? caughtUp.thenApply(_ -> view.lease()) : caughtUp.thenCompose(_ -> current());
+        });
+    }
+
+    private CompletableFuture<CountReads.Counts> counts(String caller, RunSet.Lease lease, CountReads.ReadCounts read) {
         BillingCalendar calendar = context.spec().calendar();
         return recent.of(
                 new Query<>(caller, read),
-                () -> writer.runSet().withView(view -> sum(caller, () -> new CountsQuery(view, calendar, read))),
+                () -> lease.withView(view -> sum(caller, () -> new CountsQuery(view, calendar, read))),
                 counts -> counts.windows().size());
     }
 
@@ -121,15 +147,15 @@ final class ReadHandler {
         });
     }
 
-    private CompletableFuture<CountReads.TopAds> topAds(String caller, CountReads.ReadTopAds read) {
+    private CompletableFuture<CountReads.TopAds> topAds(String caller, RunSet.Lease lease, CountReads.ReadTopAds read) {
         return recent.of(
                 new Query<>(caller, read),
-                () -> rankings.read(caller, read),
+                () -> rankings.read(caller, lease, read),
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
     }
 
     private <T> CompletableFuture<T> query(String caller, Function<View, T> read) {
-        return current().thenCompose(_ -> inTurn(caller, read));
+        return current().thenCompose(lease -> lease.read(work -> queries.query(caller, work), read));
     }
 
     private <T> CompletableFuture<T> inTurn(String caller, Function<View, T> read) {
@@ -184,8 +210,7 @@ final class ReadHandler {
         }
     }
 
-    private CountReads.Status status() {
-        View view = writer.runSet().view();
+    private CountReads.Status status(View view) {
         return new CountReads.Status(
                 view.watermarkMs(),
                 positions.sources(),

@@ -16,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,7 +39,7 @@ final class RunSet {
     private final List<FileRef> replaced = new ArrayList<>();
     private final List<Lease> earlierLeases = new ArrayList<>();
     private Lease lease;
-    private Consumer<View> watcher = _ -> {};
+    private Runnable watcher = () -> {};
 
     /** A run file that holds {@code flushes} flushes, from number {@code firstFlush} on. */
     record Saved(FileRef file, RunSummary summary, long firstFlush, long flushes) {}
@@ -48,7 +47,27 @@ final class RunSet {
     private record Filed(Run run, long firstFlush, long flushes) {}
 
     /** A view, and how many reads are using its files. Reads begin on the loop and end on any thread. */
-    private record Lease(View view, AtomicInteger readers) {}
+    record Lease(View view, AtomicInteger readers) {
+        /** Only the present lease, or one that is held already. */
+        void hold() {
+            readers.incrementAndGet();
+        }
+
+        void release() {
+            readers.decrementAndGet();
+        }
+
+        /** Runs a read of the view with {@code executor}, and keeps the view's files until it ends. */
+        <T> CompletableFuture<T> read(Function<Callable<T>, CompletableFuture<T>> executor, Function<View, T> read) {
+            return withView(_ -> executor.apply(() -> read.apply(view)));
+        }
+
+        /** Starts a read of the view, and keeps the view's files until its future completes. */
+        <T> CompletableFuture<T> withView(Function<View, CompletableFuture<T>> read) {
+            hold();
+            return read.apply(view).whenComplete((_, _) -> release());
+        }
+    }
 
     RunSet(ReplicaContext context, RunStore store, LedgerLimits limits, List<Saved> saved, long watermarkMs) {
         this.context = context;
@@ -63,16 +82,13 @@ final class RunSet {
         return lease.view();
     }
 
-    /** Runs a read of the present view with {@code executor}, and keeps the view's files until it ends. */
-    <T> CompletableFuture<T> read(Function<Callable<T>, CompletableFuture<T>> executor, Function<View, T> read) {
-        return withView(view -> executor.apply(() -> read.apply(view)));
+    /** Of the present view. */
+    Lease lease() {
+        return lease;
     }
 
-    /** Starts a read of the present view, and keeps the view's files until its future completes. */
-    <T> CompletableFuture<T> withView(Function<View, CompletableFuture<T>> read) {
-        Lease held = lease;
-        held.readers().incrementAndGet();
-        return read.apply(held.view()).whenComplete((_, _) -> held.readers().decrementAndGet());
+    <T> CompletableFuture<T> read(Function<Callable<T>, CompletableFuture<T>> executor, Function<View, T> read) {
+        return lease.read(executor, read);
     }
 
     void add(List<Run> runs, long watermarkMs) {
@@ -84,11 +100,11 @@ final class RunSet {
         earlierLeases.add(lease);
         earlierLeases.removeIf(earlier -> earlier.readers().get() == 0);
         lease = newLease(watermarkMs);
-        watcher.accept(view());
+        watcher.run();
     }
 
-    /** The one watcher is told of each later view as it is shown. */
-    void onNewView(Consumer<View> newWatcher) {
+    /** The one watcher is told of each later view. */
+    void onNewView(Runnable newWatcher) {
         watcher = newWatcher;
     }
 
