@@ -54,7 +54,6 @@ class BelievedLeaderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the totals of a click that is voided twice")
     void aVoidThatTheLeaderForgetsTakesNoTotalBelowZero() {
         start(deciding(WrongDecision.VERDICT_IS_NOT_KEPT));
         click();
@@ -82,7 +81,6 @@ class BelievedLeaderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the watermark after a batch with a wrong time")
     void aWrongTimeInABatchDoesNotMoveTheWatermark() {
         start(real -> (context, checkpoint) -> real.open(withLateBatch(context), checkpoint));
         wrong = true;
@@ -130,7 +128,7 @@ class BelievedLeaderTest {
 
     private static DeltaBatch later(DeltaBatch batch) {
         long wrongMs = batch.throughMs() + (batch.rows().length > 0 ? 1 << 20 : 0);
-        return new DeltaBatch(batch.number(), wrongMs, batch.endPosition(), batch.rows(), batch.turns());
+        return new DeltaBatch(batch.number(), wrongMs, batch.endPosition(), batch.rows(), batch.turns(), batch.check());
     }
 
     private boolean isWrong(ReplicaContext context) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import clickledger.core.clicks.outbox.ClosedBatches;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +51,7 @@ final class ClickMachine implements ShardState {
     private final IdIndex ids;
 
     private final LogDigests digests;
+    private final Consumer<ClosedBatches.Closed> onClose;
     private final Consumer<RawSegment> onSegment;
 
     private final HeavyHitters heavyHitters;
@@ -79,11 +81,13 @@ final class ClickMachine implements ShardState {
             IdIndex ids,
             VerdictStore verdictStore,
             LogDigests digests,
+            Consumer<ClosedBatches.Closed> onClose,
             Consumer<List<DeltaBatch>> onBatch,
             Consumer<RawSegment> onSegment) {
         this.ids = ids;
 
         this.digests = digests;
+        this.onClose = onClose;
         this.onSegment = onSegment;
 
         heavyHitters = new HeavyHitters(state.heavyHitters());
@@ -302,7 +306,8 @@ final class ClickMachine implements ShardState {
 
     private void closeBatch() {
         batchStartPosition = position;
-        sums.close(++batches, stampMs(), position);
+        onClose.accept(new ClosedBatches.Closed(++batches, stampMs(), position, sums.digest()));
+        sums.close(batches, stampMs(), position);
         if (boundaries.inferred()) {
             tally.add(sums.takeCounts());
         }

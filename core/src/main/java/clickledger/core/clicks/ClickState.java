@@ -47,6 +47,7 @@ final class ClickState {
                 ids,
                 verdicts,
                 archive.digests(),
+                outbox::note,
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);

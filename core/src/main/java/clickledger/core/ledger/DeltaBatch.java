@@ -2,6 +2,8 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.Since;
 import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *     revision's causes are found in the archive
  * @param rows packed {@link DeltaRows} of turn 0
  * @param turns the rows of later turns, or null if there are none
+ * @param check of the first three, from its sender to the replicas that apply it; 0 if it has none
  */
 public record DeltaBatch(
         long number,
         long throughMs,
         long endPosition,
         byte[] rows,
-        @Since(2) @Nullable List<Turn> turns) {
+        @Since(2) @Nullable List<Turn> turns,
+        @Since(2) long check) {
     /** Bounds {@link #bytes}, since a batch must fit into one log entry. */
     public static final int MAX_ROW_BYTES = 12 << 20;
 
@@ -35,8 +39,30 @@ public record DeltaBatch(
         this(number, throughMs, endPosition, rows, null);
     }
 
+    public DeltaBatch(long number, long throughMs, long endPosition, byte[] rows, @Nullable List<Turn> turns) {
+        this(number, throughMs, endPosition, rows, turns, 0);
+    }
+
     public DeltaBatch withTurns(List<Turn> later) {
-        return new DeltaBatch(number, throughMs, endPosition, rows, later.isEmpty() ? null : later);
+        return new DeltaBatch(number, throughMs, endPosition, rows, later.isEmpty() ? null : later, check);
+    }
+
+    public DeltaBatch withCheck() {
+        return new DeltaBatch(number, throughMs, endPosition, rows, turns, rightCheck());
+    }
+
+    public boolean failsItsCheck() {
+        return check != 0 && check != rightCheck();
+    }
+
+    private long rightCheck() {
+        CRC32C crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(number)
+                .putLong(throughMs)
+                .putLong(endPosition)
+                .flip());
+        return crc.getValue() + 1;
     }
 
     public List<Turn> laterTurns() {

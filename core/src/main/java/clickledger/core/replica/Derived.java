@@ -12,7 +12,7 @@ public enum Derived {
     /** A locator, or what a checkpoint says of its segment. */
     ID_INDEX,
     VERDICT_RUN,
-    /** Rows of a click shard's batch that no click can have made. */
+    /** Rows of a click shard's batch that no click can have made, or a batch that other replicas have made otherwise. */
     BATCH,
     /** Windows that the recount corrected. */
     COUNTS,

@@ -33,6 +33,7 @@ final class BatchSender {
     private final ReplicaContext context;
     private final ShardId ledgerShard;
     private final Lane lane;
+    private final ClosedBatches closed;
     private final long earlyBytes;
     private boolean leading;
     private boolean busy;
@@ -44,10 +45,11 @@ final class BatchSender {
     /** Whether the last answer showed that the ledger has lost batches which the lane has dropped as delivered. */
     private boolean ledgerWentBack;
 
-    BatchSender(ReplicaContext context, ShardId ledgerShard, Lane lane) {
+    BatchSender(ReplicaContext context, ShardId ledgerShard, Lane lane, ClosedBatches closed) {
         this.context = context;
         this.ledgerShard = ledgerShard;
         this.lane = lane;
+        this.closed = closed;
         earlyBytes =
                 Math.clamp(EARLY_BYTES_OF_ALL_LANES / context.spec().ledgerShards(), MIN_EARLY_BYTES, MAX_EARLY_BYTES);
     }
@@ -103,12 +105,19 @@ final class BatchSender {
             busy = false;
             return;
         }
+        List<DeltaBatch> delivery = withStandIns(batches).stream()
+                .map(batch -> context.formatVersion() >= 2 ? batch.withCheck() : batch)
+                .toList();
+        context.loop().orStop(closed.seconded(batches).thenRun(() -> send(delivery)));
+    }
+
+    private void send(List<DeltaBatch> batches) {
         context.loop()
                 .whenDone(
                         context.shards()
                                 .callLeader(
                                         ledgerShard,
-                                        new DeliverBatches(context.shard().index(), withStandIns(batches)),
+                                        new DeliverBatches(context.shard().index(), batches),
                                         TIMEOUT_MS),
                         (applied, failure) -> {
                             if (failure != null) {

@@ -42,16 +42,24 @@ public final class Outbox {
     private final List<Lane> lanes = new ArrayList<>();
     private final List<BatchSender> senders = new ArrayList<>();
 
+    private final ClosedBatches closed;
+
     private long throughMs;
     private long heldUntilMs = Long.MIN_VALUE;
 
     public Outbox(ReplicaContext context, State state) {
         this.context = context;
+        closed = new ClosedBatches(context);
         throughMs = context.spec().createdAtMs();
         for (int i = 0; i < state.lanes().size(); i++) {
             lanes.add(new Lane(context, i, state.lanes().get(i)));
-            senders.add(new BatchSender(context, ShardId.ledger(i), lanes.get(i)));
+            senders.add(new BatchSender(context, ShardId.ledger(i), lanes.get(i), closed));
         }
+    }
+
+    /** Is told of every batch as it closes, before any {@link #add} of it. */
+    public void note(ClosedBatches.Closed batch) {
+        closed.note(batch);
     }
 
     /** Takes a closed batch: one part for each ledger shard. Batches that are {@link #loggedAsDelivered} may be left out. */

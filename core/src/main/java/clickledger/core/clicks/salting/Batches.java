@@ -17,6 +17,8 @@ public final class Batches {
     /** The sketch only tells operators the hot ads, and this many changes of each batch are enough for that. */
     private static final int SAMPLED_CHANGES = 4096;
 
+    private static final long ODD = 0x9E3779B97F4A7C15L;
+
     /** A closed batch whose changes are held, up to {@code heldEnd}. */
     private record Unsummed(
             long number, long throughMs, long endPosition, long heldEnd, List<List<DeltaBatch.Turn>> turns) {}
@@ -37,6 +39,7 @@ public final class Batches {
     private boolean leading;
     private boolean holding;
     private int changes;
+    private long digest;
 
     /** {@code onBatch} gets each batch once it is summed, in order. */
     public Batches(ClusterSpec spec, HeavyHitters heavyHitters, Consumer<List<DeltaBatch>> onBatch) {
@@ -58,6 +61,7 @@ public final class Batches {
 
     /** As {@link OpenBatch#add}. */
     public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
+        digest(0, advertiserId, adId, Sums.slice(minute, billingPeriod, kind), costMicros);
         if (changes++ < SAMPLED_CHANGES) {
             heavyHitters.vote(advertiserId, adId);
         }
@@ -73,9 +77,20 @@ public final class Batches {
         if (turn == 0) {
             add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
         } else {
+            digest(turn, advertiserId, adId, Sums.slice(minute, billingPeriod, kind), costMicros);
             DeltaRows.append(
                     later.rowsFor(advertiserId, turn), advertiserId, adId, minute, billingPeriod, kind, 1, costMicros);
         }
+    }
+
+    /** Of the open batch's changes, in any order. It is part of a claim, so every release must give the same. */
+    public long digest() {
+        return digest;
+    }
+
+    private void digest(long turn, long advertiserId, long adId, long slice, long costMicros) {
+        long mixed = ((((turn + 1) * ODD + advertiserId) * ODD + adId) * ODD + slice) * ODD + costMicros;
+        digest += (mixed ^ (mixed >>> 32)) * ODD;
     }
 
     public void close(long number, long throughMs, long endPosition) {
@@ -86,6 +101,7 @@ public final class Batches {
         }
         holding = !leading;
         changes = 0;
+        digest = 0;
     }
 
     /** Whether to close the open batch now. Only its sums tell, so this makes them. */

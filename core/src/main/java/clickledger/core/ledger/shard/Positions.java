@@ -75,10 +75,10 @@ final class Positions {
         gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
     }
 
-    /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
+    /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. The source sends a spoilt one again. */
     private void apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
-        if (batch.number() != position.batch() + 1 && !startsAnew(position, batch)) {
+        if (batch.failsItsCheck() || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
             return;
         }
         sources.set(source, after(position, batch));

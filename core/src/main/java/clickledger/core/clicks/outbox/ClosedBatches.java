@@ -1,0 +1,56 @@
+package clickledger.core.clicks.outbox;
+
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** What each replica notes of a batch as it closes, so that the leader delivers only what a second replica has made too. */
+public final class ClosedBatches {
+    /** Half an hour of ticks. */
+    private static final int REMEMBERED = 4096;
+
+    /** {@code changes} is a digest of the batch's changes before they are summed, which followers seldom do. */
+    public record Closed(long number, long throughMs, long endPosition, long changes) {}
+
+    private record Noted(Closed batch, Claim claim) {}
+
+    private final ReplicaContext context;
+    private final NavigableMap<Long, Noted> byNumber = new TreeMap<>();
+
+    ClosedBatches(ReplicaContext context) {
+        this.context = context;
+    }
+
+    void note(Closed batch) {
+        Claim claim = Claim.of(Derived.BATCH, "batch " + batch.number(), batch);
+        context.note(claim);
+        byNumber.put(batch.number(), new Noted(batch, claim));
+        if (byNumber.size() > REMEMBERED) {
+            byNumber.pollFirstEntry();
+        }
+    }
+
+    /** Fails if a batch has changed since it closed. Those that came with the checkpoint pass as they are. */
+    CompletableFuture<Done> seconded(List<DeltaBatch> batches) {
+        List<Claim> claims = new ArrayList<>();
+        for (DeltaBatch batch : batches) {
+            Noted noted = byNumber.get(batch.number());
+            if (noted == null) {
+                continue;
+            }
+            if (noted.batch().throughMs() != batch.throughMs() || noted.batch().endPosition() != batch.endPosition()) {
+                return CompletableFuture.failedFuture(
+                        new IllegalStateException("batch " + batch.number() + " has changed since it closed"));
+            }
+            claims.add(noted.claim());
+        }
+        return context.seconded(claims);
+    }
+}
