@@ -26,9 +26,13 @@ import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicBoolean;
+import clickledger.simulation.world.Member;
 import org.junit.jupiter.api.Test;
 
-/** What readers are shown between one wrong value in a leader's memory and its mend. No other fault happens. */
+/** What readers are shown between one wrong value in a leader's memory and its mend. */
 class BelievedLeaderTest {
     private static final Setup SETUP = Setup.small(16, false, 200);
     private static final long NOW_MS = SETUP.spec().createdAtMs();
@@ -67,9 +71,14 @@ class BelievedLeaderTest {
                 .allMatch(entry -> entry.total().clicks() >= 0);
     }
 
-    @Test
-    void anEntryThatAWrongLedgerLeaderHasShownStays() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEntryThatAWrongLedgerLeaderHasShownStays(boolean oneNodeIsDown) {
         start(real -> WrongValue.LEDGER_ENTRY.in(real, trigger));
+        if (oneNodeIsDown) {
+            followers(LEDGER).getFirst().crash();
+            world.scheduler().runFor(10_000);
+        }
         trigger.arm(world);
         inspector.ask(CLICKS, attempt());
         List<LedgerEntry> shown = inspector
@@ -89,6 +98,30 @@ class BelievedLeaderTest {
         assertThat(inspector.ask(LEDGER, new ReadStatus()).watermarkMs())
                 .as("the watermark after a batch with a wrong time")
                 .isLessThanOrEqualTo(NOW_MS);
+    }
+
+    @Test
+    void followersThatApplyNothingKeepNoClickFromReaders() {
+        AtomicBoolean stuck = new AtomicBoolean();
+        start(real -> (context, checkpoint) -> Interposer.wrap(
+                Replica.class,
+                real.open(context, checkpoint),
+                "isCongested",
+                (_, congested) -> (stuck.get()
+                                && !world.group(context.shard()).on(context.node()).believesItLeads())
+                        || (boolean) congested.apply(null)));
+        stuck.set(true);
+        click();
+        world.scheduler().runFor(10_000);
+
+        assertThat(entries()).hasSize(1);
+    }
+
+    private List<Node> followers(ShardId shard) {
+        return world.group(shard).members().stream()
+                .filter(member -> !member.believesItLeads())
+                .map(Member::node)
+                .toList();
     }
 
     private void start(UnaryOperator<Replica.Factory> tamper) {
