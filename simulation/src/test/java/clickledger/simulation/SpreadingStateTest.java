@@ -15,7 +15,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,7 +63,6 @@ class SpreadingStateTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the mends of the replica that ran alone")
     void soIsOneWhoseReplicaWasAskedForABackupMeanwhile() {
         assertMendedAfterRunningAlone(world -> serveBesideAVoter(world, 30_000, () -> {
             var _ = world.outside().callLeader(wrongShard, new SaveCheckpoint(), 5000);
@@ -74,6 +72,27 @@ class SpreadingStateTest {
     @Test
     void soIsOneWhoseReplicaRanAloneOnlyBriefly() {
         assertMendedAfterRunningAlone(world -> world.scheduler().runFor(10_000));
+    }
+
+    @Test
+    void aSoundReplicaThatServesAloneGivesItsBackupAndServesOn() {
+        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), this::needing);
+        World world = schedule.world();
+        send(schedule);
+        wrongShard = ShardId.click(0);
+        world.node(NEEDY).noteWrongState();
+        world.node(NEEDY).crash();
+        opensNothing = true;
+        world.node(NEEDY).start();
+        world.scheduler().runFor(15_000);
+        world.node(2).crash();
+        Inspector inspector = new Inspector(world);
+        long index = inspector.ask(wrongShard, new SaveCheckpoint()).index();
+        world.scheduler().runFor(30_000);
+
+        assertThat(world.group(wrongShard).on(1).disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+        assertThat(inspector.ask(wrongShard, new SaveCheckpoint()).index()).isGreaterThan(index);
+        assertThat(world.node(1).report().mends()).isEmpty();
     }
 
     private void serveBesideAVoter(World world, long durationMs, Runnable meanwhile) {

@@ -22,6 +22,11 @@ final class Disputes {
     /** By name, what it claimed in a dispute that no vote decided, until the replay shows whether it was wrong. */
     private Map<String, Claim> doubted = Map.of();
 
+    private String whoDiffers = "";
+
+    /** The last entry that it had applied when it last replayed for lack of a second replica. */
+    private long remadeThrough = -1;
+
     Disputes(HostServices services, ShardId shard) {
         this.services = services;
         this.shard = shard;
@@ -42,13 +47,26 @@ final class Disputes {
                     shard,
                     claims.getFirst().name());
             doubted = claims.stream().collect(Collectors.toMap(Claim::name, claim -> claim));
+            whoDiffers = "another replica's";
         }
+    }
+
+    /** No other replica can make the same, so it does that itself. */
+    void replaysAlone(List<Claim> claims, long appliedIndex) {
+        LOG.warn("{} replays its log, since a checkpoint is needed that no other replica can confirm", shard);
+        remadeThrough = appliedIndex;
+        doubted = claims.stream().collect(Collectors.toMap(Claim::name, claim -> claim));
+        whoDiffers = "what it made of the same log again";
+    }
+
+    boolean hasReplayedAlone(long index) {
+        return index <= remadeThrough;
     }
 
     void remade(Claim claim) {
         Claim before = doubted.get(claim.name());
         if (before != null && !before.equals(claim)) {
-            tellWrong(before, "another replica's");
+            tellWrong(before, whoDiffers);
         }
     }
 

@@ -100,11 +100,24 @@ final class HeldCheckpoints {
             return Steps.done();
         }
         return held.reversed().stream()
-                .filter(each -> isOverdue(each) || run.witness.vouchesFor(each.claims()))
+                .filter(each -> isOverdue(each) || isMadeTwice(each))
                 .filter(each -> !run.witness.hasRevoked(each.claims()))
                 .findFirst()
-                .map(due -> store(due).thenCompose(_ -> storeNewestDue()))
+                .map(this::storeOrReplay)
                 .orElseGet(Steps::done);
+    }
+
+    private CompletableFuture<Done> storeOrReplay(Held due) {
+        if (isMadeTwice(due) || run.witness.majorityServes()) {
+            return store(due).thenCompose(_ -> storeNewestDue());
+        }
+        run.witness.replayAlone();
+        return Steps.done();
+    }
+
+    private boolean isMadeTwice(Held one) {
+        return run.witness.vouchesFor(one.claims())
+                || run.witness.hasReplayedAlone(one.checkpoint().index());
     }
 
     private boolean isOverdue(Held one) {

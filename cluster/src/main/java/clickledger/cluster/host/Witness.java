@@ -265,6 +265,15 @@ final class Witness {
         run.end(new Ending.Disputed());
     }
 
+    void replayAlone() {
+        disputes.replaysAlone(List.copyOf(unconfirmed.keySet()), run.appliedIndex());
+        run.end(new Ending.Disputed());
+    }
+
+    boolean hasReplayedAlone(long index) {
+        return disputes.hasReplayedAlone(index);
+    }
+
     private boolean isOutvoted(Claim claim) {
         Collection<Long> heard =
                 Objects.requireNonNull(disputed.get(claim)).byNode.values();
