@@ -26,6 +26,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicInteger;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Member;
+import clickledger.core.explain.Search;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A wrong value that is copied before it is compared must not become the majority's. {@link WrongStateTest} meets that only by chance. */
@@ -236,6 +240,49 @@ class SpreadingStateTest {
 
         assertThat(trigger.victim().disk().checkpoint().state())
                 .isNotEqualTo(wrong.getFirst().state());
+    }
+
+    @Test
+    void aWrongFileWithTheRightCrcIsMendedThoughTheOthersRestartedBeforeItWasWritten() {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        ShardId clicks = ShardId.click(0);
+        AtomicInteger lagging = new AtomicInteger();
+        Schedule schedule = new Schedule(
+                SEED,
+                Setup.small(16, false, 200),
+                real -> (context, checkpoint) -> Interposer.wrap(
+                        Replica.class,
+                        WrongValue.DISGUISED_VERDICT_RUN.in(real, trigger).open(context, checkpoint),
+                        "isCongested",
+                        (_, congested) -> (context.node() == lagging.get()
+                                        && context.shard().equals(clicks))
+                                || (boolean) congested.apply(null)));
+        World world = schedule.world();
+        world.scheduler().runFor(60_000);
+        Group group = world.group(clicks);
+        Member leader = group.leaders().getFirst();
+        List<Member> followers =
+                group.members().stream().filter(each -> !each.equals(leader)).toList();
+        lagging.set(followers.getFirst().node().id());
+        schedule.sendVerdicts(8);
+        world.scheduler().runFor(1000);
+        schedule.clickAds(20);
+        world.scheduler().runFor(3000);
+        for (Member sound : List.of(followers.getLast(), leader)) {
+            new Inspector(world).askAsLeader(sound.equals(leader) ? followers.getLast() : leader, new Search.ReadEnd());
+            sound.node().crash();
+            sound.node().start();
+            world.scheduler().runUntil(sound.node()::ready, Inspector.PATIENCE_MS);
+        }
+        trigger.arm(world);
+        lagging.set(0);
+        world.scheduler().runFor(30_000);
+
+        assertThat(trigger.victim()).isEqualTo(followers.getFirst());
+        assertThat(trigger.victim().node().report().mends())
+                .as("the mends of the replica with the wrong file")
+                .anyMatch(mend -> mend.kind().equals(Derived.VERDICT_RUN.label())
+                        && mend.lastDetail().contains(" with digest "));
     }
 
     private static Checkpoint withWrongListing(Checkpoint right) {

@@ -46,6 +46,8 @@ enum WrongValue {
     /** Its size and its CRC-32C are those of the right file. */
     DISGUISED_LOCATOR(Kind.CLICK, Derived.ID_INDEX),
     VERDICT_RUN(Kind.CLICK, Derived.VERDICT_RUN),
+    /** Unlike a locator it is not read back, so only its second checksum tells. */
+    DISGUISED_VERDICT_RUN(Kind.CLICK, Derived.VERDICT_RUN),
     CLICK_CHECKPOINT(Kind.CLICK),
     /** A replica applies other bytes than the log has, which spoils its sums or its positions. */
     APPLIED_BATCH(Kind.LEDGER),
@@ -140,7 +142,7 @@ enum WrongValue {
             case ARCHIVE_FILE -> withWrongFile(context, "attempts-.*", trigger);
             case MANIFEST_PART -> withWrongFile(context, "manifest-.*", trigger);
             case LOCATOR, DISGUISED_LOCATOR -> withWrongFile(context, "ids-.*locator", trigger);
-            case VERDICT_RUN -> withWrongFile(context, "histories-.*", trigger);
+            case VERDICT_RUN, DISGUISED_VERDICT_RUN -> withWrongFile(context, "histories-.*", trigger);
             case LEDGER_RUN_FILE -> withWrongFile(context, "publishes-.*", trigger);
             case STATEMENT_FILE -> withWrongFile(context, ".*statement", trigger);
             case CLICK_CHECKPOINT, LEDGER_CHECKPOINT, CONTROL_CHECKPOINT -> withWrongCheckpoint(context, trigger);
@@ -261,7 +263,7 @@ enum WrongValue {
                 try (FileStore.Sink wrong = hasBlocks ? new CheckedFile.Writer(files, name) : files.create(name)) {
                     byte[] content = hasBlocks ? right.read(0, (int) right.length()) : draft.bytes(name);
                     wrong.write(
-                            WrongValue.this == DISGUISED_LOCATOR
+                            WrongValue.this == DISGUISED_LOCATOR || WrongValue.this == DISGUISED_VERDICT_RUN
                                     ? disguised(content, right.ref(), trigger)
                                     : trigger.flipBit(content));
                     return wrong.finish();

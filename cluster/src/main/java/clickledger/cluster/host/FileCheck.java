@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import java.util.zip.CRC32C;
 
 /** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
@@ -27,7 +30,17 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
 
     /** The same, but it fails for such a file too. */
     CompletableFuture<Boolean> readThrough(FileRef file) {
-        Reading reading = new Reading(file);
+        return read(new Reading(file, null));
+    }
+
+    /** As {@link ChecksummedFiles} takes it, if the file is intact. */
+    CompletableFuture<OptionalLong> secondChecksum(FileRef file) {
+        CRC32 second = new CRC32();
+        return read(new Reading(file, second))
+                .thenApply(intact -> intact ? OptionalLong.of(second.getValue()) : OptionalLong.empty());
+    }
+
+    private CompletableFuture<Boolean> read(Reading reading) {
         return Steps.repeat(
                         () -> !reading.ended,
                         () -> loop.blocking(reading::readPiece).thenCompose(pace::apply))
@@ -37,11 +50,13 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     private final class Reading {
         private final FileRef file;
         private final CRC32C crc = new CRC32C();
+        private final @Nullable CRC32 second;
         private long offset;
         boolean ended;
         boolean intact;
 
-        Reading(FileRef file) {
+        Reading(FileRef file, @Nullable CRC32 second) {
+            this.second = second;
             this.file = file;
         }
 
@@ -52,7 +67,14 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
                 return 0;
             }
             try {
-                folder.disk().checksum(folder.pathOf(file.name()), offset, length, crc);
+                String path = folder.pathOf(file.name());
+                if (second == null) {
+                    folder.disk().checksum(path, offset, length, crc);
+                } else {
+                    byte[] piece = folder.disk().read(path, offset, length);
+                    crc.update(piece);
+                    second.update(piece);
+                }
                 offset += length;
                 ended = offset == file.sizeBytes();
                 intact = ended && (int) crc.getValue() == file.crc32c();

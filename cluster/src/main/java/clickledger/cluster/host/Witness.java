@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the {@link Claim}s of one run of a replica with those of the shard's other voters. It runs on the node's loop. */
@@ -61,6 +62,7 @@ final class Witness {
     private final ReplicaRun run;
     private final HostServices services;
     private final Disputes disputes;
+    private final SecondChecksums secondChecksums;
 
     /** By name, the least recently made first. */
     private final SequencedMap<String, Claim> made = new LinkedHashMap<>();
@@ -85,6 +87,7 @@ final class Witness {
         this.run = run;
         this.services = services;
         disputes = services.disputesOf(run.shard);
+        secondChecksums = new SecondChecksums(run, services);
     }
 
     void wrote(String file, long checksum) {
@@ -103,7 +106,7 @@ final class Witness {
             remember(claim);
             Long checksum = written.remove(claim.name());
             if (checksum != null) {
-                remember(new Claim(claim.kind(), claim.name() + WITH_DIGEST + claim.digest(), checksum));
+                remember(new Claim(claim.kind(), secondName(claim), checksum));
             }
         }
     }
@@ -173,7 +176,20 @@ final class Witness {
                 .map(name -> made.getOrDefault(name, run.seconding.named(name)))
                 .filter(Objects::nonNull)
                 .forEach(claim -> digests.put(claim.name(), claim.digest()));
+        read.names().stream()
+                .filter(name -> !digests.containsKey(name))
+                .forEach(name -> secondChecksumFor(name).ifPresent(checksum -> digests.put(name, checksum)));
         return new Digests(digests);
+    }
+
+    /** For the second claim on a file that it has from an earlier run or a copy, if it agrees on the first. */
+    private OptionalLong secondChecksumFor(String name) {
+        Claim first = made.get(disguisedFile(name));
+        return first != null && name.equals(secondName(first)) ? secondChecksums.of(first.name()) : OptionalLong.empty();
+    }
+
+    private static String secondName(Claim first) {
+        return first.name() + WITH_DIGEST + first.digest();
     }
 
     /** Goes on until the run ends. */
@@ -254,7 +270,7 @@ final class Witness {
         } else if (isStored(outvoted.getFirst()) || disputes.hasReplayedLately()) {
             Claim claim = outvoted.getFirst();
             run.end(new Ending.Disowned(
-                    claim.kind(), claim.name() + " differs from a majority's", true, disguisedFile(claim)));
+                    claim.kind(), claim.name() + " differs from a majority's", true, disguisedFile(claim.name())));
         } else {
             replay(outvoted, true);
         }
@@ -296,13 +312,13 @@ final class Witness {
     }
 
     private boolean isStored(Claim claim) {
-        return stored.contains(Objects.requireNonNullElse(disguisedFile(claim), claim.name()));
+        return stored.contains(Objects.requireNonNullElse(disguisedFile(claim.name()), claim.name()));
     }
 
     /** The file, if this is the claim on its second checksum. */
-    private static @Nullable String disguisedFile(Claim claim) {
-        int fileEnd = claim.name().indexOf(WITH_DIGEST);
-        return fileEnd < 0 ? null : claim.name().substring(0, fileEnd);
+    private static @Nullable String disguisedFile(String claimName) {
+        int fileEnd = claimName.indexOf(WITH_DIGEST);
+        return fileEnd < 0 ? null : claimName.substring(0, fileEnd);
     }
 
     private int majority() {

@@ -291,6 +291,24 @@ class ClickLeaderTest {
     }
 
     @Test
+    void aLoggedDuplicateIsReplayedWithoutTheFileThatHasItsClick() {
+        shard.store(coldClicks("a", 20_000));
+        shard.settle();
+        shard.restart();
+        shard.settle();
+        shard.store(coldClicks("a", 10));
+        shard.files().list().stream().filter(name -> name.endsWith(".parquet")).forEach(name -> {
+            Arrays.fill(shard.files().bytes(name), (byte) 0);
+            shard.lost.add(new FileRef(name, 0, 0));
+        });
+
+        shard.restart();
+
+        assertThat(shard.store(coldClicks("b", 10))).containsOnly(ACCEPTED);
+        assertThat(shard.status().counters().duplicates()).isEqualTo(10);
+    }
+
+    @Test
     void clicksPassABurstOfVerdictsAndNoneOfItIsRefused() {
         List<CompletableFuture<Stored>> burst = IntStream.range(0, 100)
                 .mapToObj(request -> IntStream.range(0, 1000)
