@@ -41,3 +41,11 @@ Skipping the check where a read fails or is slow would make entries depend on mo
 | 1,000 | 3 ms | 48 ms |
 | 10,000 | 10 ms | 298 ms |
 | 100,000 | 82 ms | 1,196 ms |
+
+**The attempt, for a missed duplicate.** Followers take the leader's lookups from the log, so they second its batch. In the attempt every replica looked up each entry's attempts again as it applied it. The leader's batch was then contradicted, and the test passed.
+
+It was undone, because applying an entry then reads archive files, to compare ids. With a page that is damaged everywhere, a replica could no longer replay a duplicate that was logged while the page was sound, and so never started again.
+Today only the requests that need that page are refused. `ClickLeaderTest.aLoggedDuplicateIsReplayedWithoutTheFileThatHasItsClick` failed with the attempt, and stays. A slow disk would hold up the followers' log in the same way.
+It would also give back what [the leader's deciding](leader-decides.md) gained. A follower that looks only where it needs no file would find a miss within the open segment; that was not built.
+
+A fault that all replicas share, or a wrong lookup of a void's click, can still take a total below zero until the recount.

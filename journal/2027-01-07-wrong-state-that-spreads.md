@@ -24,8 +24,13 @@ No format changes, and a node of the release before answers the same questions.
 **A replica that runs alone.** At first a checkpoint was stored unconfirmed after 10 minutes in any case, and a copy then spread its wrong value. That patience now runs only while a majority of the replicas serve, and not while the node is paused.
 It is still needed then, since the others may have started past the checkpoint's entry.
 
-**What is left.** A replica that serves alone stores its checkpoint unconfirmed after 20 s if a backup, a copy or a full disk waits. No second replica has that state, so to refuse would leave the shard's last copy with no backup and no successor.
-The replica could replay its log and so make the state twice, but the shard would serve nothing meanwhile. That was not tried.
+**A replica that is alone and must store.** After 20 s a checkpoint was stored unconfirmed if a backup, a copy or a full disk waited. To refuse would leave the shard's last copy with no backup and no successor.
+Now that replica replays from its stored checkpoint, and stores what it makes then. If that differs from the first time, it tells of a mend. One wrong value is in only one of the two runs, and it is far more likely to be in the first, which lived longer.
+
+The shard serves nothing during that replay, which covers all the time that it was alone, and a backup gives up after two minutes. That cost arises only while a majority of the replicas don't serve.
+Followers that serve but lag cause no replay, or one node down and one slow disk would stop a shard at each backup. A second instance that replays beside the first would spare the pause, but needs the id index's memory twice; it was not built.
+
+**What is left.** A checkpoint is still stored unconfirmed if a majority serves and nobody confirms it, in 20 s while it is wanted and otherwise in 10 minutes. So is a wrong value that a replay makes again, or first.
 
 **Wrong guesses.** A wanted checkpoint first waited only 3 s, and one run in 3,600 copied a wrong one during a short cut. In another, the next checkpoint made a wrong claim anew before anybody had objected, and the wrong checkpoint passed; such a one is now skipped.
 At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.
@@ -36,5 +41,5 @@ and asks there too that the mend is told, unless the replica started again first
 **Runs.** With the first form of the fix, 3 of the 3,600 runs failed under the stricter audit, and in none did a day stay unsealed. Two are the wrong guesses above. In the third the simulation waited for a damaged file to regain the bytes of a rejected one.
 The 3,600 were not run again after those three changes.
 
-**Tests of a replica that runs alone.** `soIsOneWhoseReplicaRanAloneForLong` and `soIsOneWhoseReplicaServedForLongBesideOneThatOnlyVoted` failed before, with no mend after 610 s. `soIsOneWhoseReplicaWasAskedForABackupMeanwhile` is expected to fail.
+**Tests of a replica that runs alone.** `soIsOneWhoseReplicaRanAloneForLong` and `soIsOneWhoseReplicaServedForLongBesideOneThatOnlyVoted` failed before, with no mend after 610 s. `soIsOneWhoseReplicaWasAskedForABackupMeanwhile` failed until the replay, and `aSoundReplicaThatServesAloneGivesItsBackupAndServesOn` guards the sound case.
 The other replica must go just as the checkpoint is saved. If it goes earlier, no checkpoint holds the value, and a replay removes it.
