@@ -31,7 +31,6 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.BorderTraffic;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,11 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.HashSet;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Interposer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -79,6 +83,7 @@ class WrongDecisionTest {
         private final Inspector inspector;
         private final BorderTraffic traffic;
         private final BillingCalendar calendar;
+        private final Set<ByteBuffer> alike = new HashSet<>();
         private long faultEndPosition = Long.MAX_VALUE;
         private int sealedThrough;
         private int rules;
@@ -128,30 +133,41 @@ class WrongDecisionTest {
             return new Replica.Factory() {
                 @Override
                 public Replica open(ReplicaContext context, Checkpoint checkpoint) {
-                    if (fault.onOneReplica) {
-                        // Any node may come to copy the wrong one's checkpoint.
-                        world.node(context.node()).noteWrongDecisions();
-                    }
-                    if (!context.shard().equals(SHARD) || (fault.onOneReplica && context.node() != WRONG_NODE)) {
+                    if (!context.shard().equals(SHARD)) {
                         return real.open(context, checkpoint);
                     }
-
+                    ReplicaContext watched = excusedIfUnlike(context, checkpoint);
+                    if (fault.onOneReplica && context.node() != WRONG_NODE) {
+                        return real.open(watched, checkpoint);
+                    }
                     return fault.in(Product.clicks(context.node(), new ParquetArchive()), Run.this::strikesAt)
-                            .open(context, checkpoint);
+                            .open(watched, checkpoint);
                 }
 
                 @Override
                 public Checkpoint restore(
                         ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
-                    Checkpoint restored = real.restore(spec, files, checkpoint, lost);
-                    if (!restored.files().equals(checkpoint.files())
-                            || !Arrays.equals(restored.state(), checkpoint.state())) {
-                        // A rebuilt run lacks the fault, which is then no longer alike on all replicas.
-                        world.group(SHARD).letResultsDiffer();
-                    }
-                    return restored;
+                    return real.restore(spec, files, checkpoint, lost);
                 }
             };
+        }
+
+        /**
+         * Only the replica with a fault of its own may have its own results, and one that starts from a state which no unexcused
+         * replica has saved: a copy of that one's, or one with a rebuilt run, which lacks the fault.
+         */
+        private ReplicaContext excusedIfUnlike(ReplicaContext context, Checkpoint start) {
+            Group group = world.group(SHARD);
+            if ((fault.onOneReplica && context.node() == WRONG_NODE)
+                    || (start != null && !alike.contains(ByteBuffer.wrap(start.state())))) {
+                group.letResultsDiffer(context.node());
+            }
+            return Interposer.wrap(ReplicaContext.class, context, "save", (checkpoint, save) -> {
+                if (!group.mayDiffer(context.node())) {
+                    alike.add(ByteBuffer.wrap(((Checkpoint) checkpoint).state()));
+                }
+                return save.apply(checkpoint);
+            });
         }
 
         private boolean strikesAt(long position) {

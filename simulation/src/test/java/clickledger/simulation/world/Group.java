@@ -29,7 +29,7 @@ public final class Group {
     private final Set<MemberId> admitted = new HashSet<>();
 
     private long passedMs;
-    private boolean resultsMayDiffer;
+    private final Set<Integer> ownResults = new HashSet<>();
 
     Group(World world, ShardId shard) {
         this.world = world;
@@ -172,16 +172,20 @@ public final class Group {
         applied.putIfAbsent(index, new Applied(entry.clone(), null));
     }
 
-    /** From now on, this shard's replicas may have their own results of entries. */
-    public void letResultsDiffer() {
-        resultsMayDiffer = true;
+    /** From now on, that node's replica may have its own results of entries. */
+    public void letResultsDiffer(int node) {
+        ownResults.add(node);
+    }
+
+    public boolean mayDiffer(int node) {
+        return ownResults.contains(node);
     }
 
     void applied(long index, Object result) {
         byte[] encoded = Wire.pack(result);
         Applied first = applied.get(index);
         scheduler.check(
-                resultsMayDiffer || first.result() == null || Arrays.equals(first.result(), encoded),
+                first.result() == null || Arrays.equals(first.result(), encoded),
                 Invariant.REPLICAS_AGREE,
                 () -> "entry " + index + " of " + shard + " gave " + result + ", and something else before");
         applied.put(index, new Applied(first.entry(), encoded));

@@ -74,7 +74,7 @@ final class Observer implements Replica {
         appliedIndex = index;
         Object result = replica.apply(index, entry);
         program.checkAlive();
-        if (!program.node().decidesWrongly()) {
+        if (!program.node().decidesWrongly() && !group.mayDiffer(program.node().id())) {
             group.applied(index, result);
         }
         return result;
