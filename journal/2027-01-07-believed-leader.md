@@ -49,3 +49,5 @@ Today only the requests that need that page are refused. `ClickLeaderTest.aLogge
 It would also give back what [the leader's deciding](leader-decides.md) gained. A follower that looks only where it needs no file would find a miss within the open segment; that was not built.
 
 A fault that all replicas share, or a wrong lookup of a void's click, can still take a total below zero until the recount.
+
+Without its excuse for such totals, `WrongDecisionTest` fails 32 of 160 seeds, so that stays. `norDoesOneThatAllReplicasForget` is the expected failure.

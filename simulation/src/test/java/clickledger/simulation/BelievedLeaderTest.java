@@ -43,6 +43,7 @@ class BelievedLeaderTest {
     private World world;
     private Inspector inspector;
     private boolean wrong;
+    private boolean alsoOnFollowers;
 
     @Test
     @KnownIssue(failsWith = "the clicks shown for one id")
@@ -69,6 +70,13 @@ class BelievedLeaderTest {
         assertThat(entries())
                 .as("the totals of a click that is voided twice")
                 .allMatch(entry -> entry.total().clicks() >= 0);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the totals of a click that is voided twice")
+    void norDoesOneThatAllReplicasForget() {
+        alsoOnFollowers = true;
+        aVoidThatTheLeaderForgetsTakesNoTotalBelowZero();
     }
 
     @ParameterizedTest
@@ -165,7 +173,7 @@ class BelievedLeaderTest {
     }
 
     private boolean isWrong(ReplicaContext context) {
-        return wrong && world.group(context.shard()).on(context.node()).believesItLeads();
+        return wrong && (alsoOnFollowers || world.group(context.shard()).on(context.node()).believesItLeads());
     }
 
     private void click() {
