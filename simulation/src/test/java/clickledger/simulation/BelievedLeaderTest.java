@@ -20,17 +20,17 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicBoolean;
-import clickledger.simulation.world.Member;
-import org.junit.jupiter.api.Test;
 
 /** What readers are shown between one wrong value in a leader's memory and its mend. */
 class BelievedLeaderTest {
@@ -60,6 +60,10 @@ class BelievedLeaderTest {
 
     @Test
     void aVoidThatTheLeaderForgetsTakesNoTotalBelowZero() {
+        assertNoTotalBelowZero();
+    }
+
+    private void assertNoTotalBelowZero() {
         start(deciding(WrongDecision.VERDICT_IS_NOT_KEPT));
         click();
         wrong = true;
@@ -76,7 +80,7 @@ class BelievedLeaderTest {
     @KnownIssue(failsWith = "the totals of a click that is voided twice")
     void norDoesOneThatAllReplicasForget() {
         alsoOnFollowers = true;
-        aVoidThatTheLeaderForgetsTakesNoTotalBelowZero();
+        assertNoTotalBelowZero();
     }
 
     @ParameterizedTest
@@ -116,7 +120,9 @@ class BelievedLeaderTest {
                 real.open(context, checkpoint),
                 "isCongested",
                 (_, congested) -> (stuck.get()
-                                && !world.group(context.shard()).on(context.node()).believesItLeads())
+                                && !world.group(context.shard())
+                                        .on(context.node())
+                                        .believesItLeads())
                         || (boolean) congested.apply(null)));
         stuck.set(true);
         click();
@@ -173,7 +179,9 @@ class BelievedLeaderTest {
     }
 
     private boolean isWrong(ReplicaContext context) {
-        return wrong && (alsoOnFollowers || world.group(context.shard()).on(context.node()).believesItLeads());
+        return wrong
+                && (alsoOnFollowers
+                        || world.group(context.shard()).on(context.node()).believesItLeads());
     }
 
     private void click() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.SavedShard;
+import clickledger.core.explain.Search;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
@@ -12,7 +13,9 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import java.io.IOException;
@@ -23,13 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicInteger;
-import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Member;
-import clickledger.core.explain.Search;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A wrong value that is copied before it is compared must not become the majority's. {@link WrongStateTest} meets that only by chance. */

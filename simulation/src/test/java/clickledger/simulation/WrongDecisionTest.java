@@ -26,23 +26,23 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.BorderTraffic;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.nio.ByteBuffer;
-import java.util.Set;
-import java.util.HashSet;
-import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Interposer;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -7,11 +7,11 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
-import java.util.concurrent.CompletableFuture;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
-import org.jspecify.annotations.Nullable;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
 record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {

@@ -38,8 +38,8 @@ final class SecondChecksums {
         if (checksum != null) {
             return checksum;
         }
-        FileCheck check =
-                new FileCheck(services.loop(), run.folder, services.catchUpPace().until(run.ending::isDone));
+        FileCheck check = new FileCheck(
+                services.loop(), run.folder, services.catchUpPace().until(run.ending::isDone));
         reading = reading.thenCompose(_ -> check.secondChecksum(file)).handle((read, failure) -> {
             known.put(file, failure == null ? read : OptionalLong.empty());
             return Done.DONE;

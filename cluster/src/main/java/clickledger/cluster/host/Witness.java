@@ -13,13 +13,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the {@link Claim}s of one run of a replica with those of the shard's other voters. It runs on the node's loop. */
@@ -185,7 +185,9 @@ final class Witness {
     /** For the second claim on a file that it has from an earlier run or a copy, if it agrees on the first. */
     private OptionalLong secondChecksumFor(String name) {
         Claim first = made.get(disguisedFile(name));
-        return first != null && name.equals(secondName(first)) ? secondChecksums.of(first.name()) : OptionalLong.empty();
+        return first != null && name.equals(secondName(first))
+                ? secondChecksums.of(first.name())
+                : OptionalLong.empty();
     }
 
     private static String secondName(Claim first) {

@@ -6,6 +6,7 @@ import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.outbox.ClosedBatches;
 import clickledger.core.clicks.salting.Batches;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import clickledger.core.clicks.outbox.ClosedBatches;
 import java.util.function.Supplier;
 
 /**

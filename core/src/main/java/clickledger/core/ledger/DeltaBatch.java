@@ -1,8 +1,8 @@
 package clickledger.core.ledger;
 
 import clickledger.core.io.Since;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

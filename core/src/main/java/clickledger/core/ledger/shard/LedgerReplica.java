@@ -98,7 +98,8 @@ public final class LedgerReplica implements Replica {
                 if (positions.standsAt(correct.period(), correct.basedOn())
                         && !correct.adjustments().isEmpty()) {
                     publish(index);
-                    writer.publish(index, List.of(positions.adjust(correct.period(), correct.round(), correct.adjustments())));
+                    writer.publish(
+                            index, List.of(positions.adjust(correct.period(), correct.round(), correct.adjustments())));
                     reads.catchUp();
                     context.mended(
                             Derived.COUNTS,

@@ -97,7 +97,10 @@ final class LedgerWriter {
         publishing.add(() -> runSet.read(context.loop()::background, view -> publish(together, view.runs()))
                 .thenAccept(made -> {
                     chains = new TreeMap<>(made.chains());
-                    noteView(index, together.getLast().number(), together.getLast().watermarkMs());
+                    noteView(
+                            index,
+                            together.getLast().number(),
+                            together.getLast().watermarkMs());
                     runSet.add(made.runs(), together.getLast().watermarkMs());
                     attestChains(together.getLast().number());
                 }));

@@ -22,8 +22,8 @@ import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
 final class ReadHandler {
@@ -116,7 +116,8 @@ final class ReadHandler {
         return context.readBarrier().thenCompose(_ -> {
             ShownView view = shown;
             if (view == null) {
-                throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
+                throw new Refusal(
+                        Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
             }
             CompletableFuture<Done> caughtUp = view.caughtUp();
             return caughtUp.isDone() ? caughtUp.thenApply(_ -> view.lease()) : caughtUp.thenCompose(_ -> current());
