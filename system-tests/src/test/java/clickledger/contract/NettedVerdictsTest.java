@@ -5,7 +5,6 @@ import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -116,23 +115,60 @@ class NettedVerdictsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the causes of the 201st turn are complete")
     void aTurnPastThoseThatItsStoryTellsIsExplained() {
         cluster.store("/v1/clicks", List.of(click("untold", 20, 1, NOON, 250_000)));
         cluster.store(
                 "/v1/verdicts",
-                IntStream.range(0, 201).mapToObj(n -> turn("untold", n)).toList());
+                IntStream.range(0, 204).mapToObj(n -> turn("untold", n)).toList());
         cluster.publish();
         List<JsonNode> entries = entriesOf(20);
-        assertThat(entries).hasSize(1 + 201);
+        assertThat(entries).hasSize(1 + 204);
 
-        JsonNode explained = cluster.node(1)
-                .read("/v1/advertisers/20/ledger/"
-                        + entries.getLast().required("entry_id").asString());
+        for (int n = 198; n < 204; n++) {
+            JsonNode explained = explained(20, entries.get(1 + n));
+            assertThat(explained.required("complete").asBoolean())
+                    .as("the causes of turn %d are complete", n + 1)
+                    .isTrue();
+            assertThat(rows(explained.required("causes"), "change")).containsExactly(n % 2 == 0 ? "void" : "reinstate");
+            assertThat(explained.at("/causes/0/verdict/verdict_id").asString()).isEqualTo("v" + n / 2);
+        }
+    }
 
-        assertThat(explained.required("complete").asBoolean())
-                .as("the causes of the 201st turn are complete")
-                .isTrue();
+    @Test
+    void soIsAnUntoldVoidThatWaitedForItsClick() {
+        cluster.store(
+                "/v1/verdicts",
+                IntStream.range(0, 201).mapToObj(n -> turn("awaited", n)).toList());
+        cluster.store("/v1/clicks", List.of(click("awaited", 21, 1, NOON, 250_000)));
+        cluster.publish();
+
+        JsonNode explained = explained(21, entriesOf(21).getLast());
+
+        assertThat(rows(explained.required("causes"), "change")).containsExactly("void");
+        assertThat(explained.required("complete").asBoolean()).isTrue();
+    }
+
+    @Test
+    void aClicksOwnListInventsNoReinstatement() {
+        cluster.store("/v1/clicks", List.of(click("held", 22, 1, NOON, 250_000)));
+        for (String action : List.of("void", "retract")) {
+            cluster.store(
+                    "/v1/verdicts",
+                    IntStream.range(0, action.equals("void") ? 201 : 200)
+                            .mapToObj(n -> verdict("v" + n, "held", action))
+                            .toList());
+        }
+        cluster.publish();
+
+        assertThat(cluster.node(1).read("/v1/explain?click_id=held").required("changes"))
+                .map(change -> change.at("/cause/change").asString())
+                .containsExactly("on_time", "void");
+    }
+
+    private static JsonNode explained(long advertiser, JsonNode entry) {
+        return cluster.node(1)
+                .read("/v1/advertisers/" + advertiser + "/ledger/"
+                        + entry.required("entry_id").asString());
     }
 
     private static Map<String, Object> turn(String clickId, int number) {

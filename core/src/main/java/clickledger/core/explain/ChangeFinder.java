@@ -20,6 +20,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
+import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -51,6 +53,8 @@ record ChangeFinder(
 
     private static final long REASON_BYTES_A_STEP = 1 << 20;
 
+    private static final ClickFilter ANY_CLICK = new ClickFilter(null, null, null, 0, Long.MAX_VALUE);
+
     /** A change, without the rows that are read only to list it. */
     private record Found(
             Change.Kind kind,
@@ -73,7 +77,7 @@ record ChangeFinder(
                 entry.windowStartMs() + ClickRules.WINDOW_MS);
         Stretch stretch = entry.reason() == Reason.ON_TIME || entry.reason() == Reason.LATE
                 ? clicks(window, request.fromPosition(), request.range().endPosition())
-                : flips(window, request.fromPosition(), request.range().endPosition());
+                : flips(window, request.fromPosition(), request.range().endPosition(), request.turn());
         List<Found> changes = stretch.changes().stream()
                 .filter(change -> request.kinds().contains(change.kind())
                         && change.turn() == request.turn()
@@ -101,9 +105,13 @@ record ChangeFinder(
             throw new Refusal(
                     Refusal.Code.NOT_FOUND, "the changes of a click over 62 days old are in the export of its period");
         }
+        VerdictStory story = verdicts.apply(key.clickId());
+        // Past the story's end, a withdrawal may have left an untold void standing.
         List<Found> changes = Stream.concat(
                         Stream.of(counted(click)),
-                        flipsOf(key, click.attempt().costMicros(), verdicts.apply(key.clickId()), click))
+                        flipsOf(key, click.attempt().costMicros(), story, click)
+                                .takeWhile(flip -> flip.kind() == Change.Kind.VOID
+                                        || !story.endsBefore(flip.at().position())))
                 .toList();
         return withRows(
                 changes,
@@ -122,7 +130,7 @@ record ChangeFinder(
     }
 
     /** A click flips with a verdict on its id, or, if that waited, with the click itself or a duplicate. */
-    private Stretch flips(ClickFilter window, long fromPosition, long rangeEnd) {
+    private Stretch flips(ClickFilter window, long fromPosition, long rangeEnd, long turn) {
         RowSearch.Found<String> judged = idsOfVerdicts(fromPosition, rangeEnd);
         RowSearch.Found<String> repeated =
                 history.search().duplicateIds(fromPosition, judged.nextPosition(), ATTEMPTS_A_STEP);
@@ -148,16 +156,54 @@ record ChangeFinder(
             }
         }
 
-        Map<String, List<StoredAttempt>> earlier = Stream.concat(
-                        history.expired().firstAttempts(window, untold, Attempt::clickId).values().stream(),
-                        history.clicksBefore(fromPosition, window.fromEventMs(), window.toEventMs(), untold).stream())
+        Map<String, List<StoredAttempt>> earlier = clicksBefore(fromPosition, window, untold)
                 .collect(Collectors.groupingBy(click -> click.attempt().clickId()));
         untold.forEach(
                 clickId -> flipsIn(window, clickId, verdicts.apply(clickId), earlier.getOrDefault(clickId, List.of()))
                         .filter(inStretch)
                         .forEach(changes::add));
+        if (turn >= fromPosition
+                && turn < counted.endPosition()
+                && changes.stream().noneMatch(change -> change.at().position() == turn)) {
+            untoldFlipAt(turn, window).ifPresent(changes::add);
+        }
         changes.sort(Comparator.comparingLong(change -> change.at().position()));
         return new Stretch(changes, counted.clicks(), counted.endPosition());
+    }
+
+    /** Past the verdicts that a history tells, each flip has a publish of its own, whose turn is the position of its row. */
+    private Optional<Found> untoldFlipAt(long position, ClickFilter window) {
+        List<VerdictRow> stored = history.search().verdicts(position, position + 1, 1).rows();
+        if (!stored.isEmpty()) {
+            VerdictRow verdict = stored.getFirst();
+            Change.Kind kind =
+                    verdict.verdict().action() == Verdict.Action.VOID ? Change.Kind.VOID : Change.Kind.REINSTATE;
+            return untoldFlip(verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), position, window);
+        }
+        // An attempt has ended the wait of a void, and nothing tells of which.
+        return history.search().attempts(ANY_CLICK, position, position + 1, 1).rows().stream()
+                .findAny()
+                .flatMap(row -> untoldFlip(
+                        row.attempt().clickId(), Change.Kind.VOID, new Moment(position, row.stampMs()), null, window));
+    }
+
+    private Optional<Found> untoldFlip(
+            String clickId, Change.Kind kind, Moment at, @Nullable Long verdictPosition, ClickFilter window) {
+        if (turnsFrom == 0 || at.position() < turnsFrom || !verdicts.apply(clickId).endsBefore(at.position())) {
+            return Optional.empty();
+        }
+        return clicksBefore(at.position() + 1, window, Set.of(clickId))
+                .filter(click -> window.matchesAdvertiser(click.attempt().advertiserId())
+                        && window.matchesAd(click.attempt().adId()))
+                .findAny()
+                .map(click ->
+                        new Found(kind, at, keyOf(click), click.attempt().costMicros(), verdictPosition, at.position()));
+    }
+
+    private Stream<StoredAttempt> clicksBefore(long position, ClickFilter window, Set<String> clickIds) {
+        return Stream.concat(
+                history.expired().firstAttempts(window, clickIds, Attempt::clickId).values().stream(),
+                history.clicksBefore(position, window.fromEventMs(), window.toEventMs(), clickIds).stream());
     }
 
     private RowSearch.Found<String> idsOfVerdicts(long fromPosition, long rangeEnd) {

@@ -95,8 +95,7 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
      * after each reinstatement. Once verdicts go untold, the position does the same. Later verdicts don't change it.
      */
     public static long turnAt(List<ToldVerdict> verdicts, long eventTimeMs, long position) {
-        if (verdicts.size() >= VerdictHistory.MAX_TOLD
-                && verdicts.getLast().stored().position() < position) {
+        if (endsBefore(verdicts, position)) {
             return position;
         }
         long turn = 0;
@@ -106,6 +105,16 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
             turn += ofClick && told.withdrawn() != null && told.withdrawn().position() < position ? 1 : 0;
         }
         return turn;
+    }
+
+    /** Whether verdicts before this position may be missing. A flip there has that position for its turn. */
+    public boolean endsBefore(long position) {
+        return endsBefore(verdicts, position);
+    }
+
+    private static boolean endsBefore(List<ToldVerdict> verdicts, long position) {
+        return verdicts.size() >= VerdictHistory.MAX_TOLD
+                && verdicts.getLast().stored().position() < position;
     }
 
     private static boolean waitedFor(ToldVerdict told, Moment clicked) {
