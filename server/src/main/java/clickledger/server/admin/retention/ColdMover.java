@@ -108,7 +108,7 @@ final class ColdMover {
     private int moveArchive(ColdProgress progress, int throughPeriod) throws IOException {
         ShardId shard = progress.shard();
         Position position = positionOf(progress);
-        if (!begun.contains(shard) && beginsElsewhere(shard, throughPeriod)) {
+        if (!begun.contains(shard) && beginsElsewhere(shard, position.nextPeriod() - 1)) {
             position = restart(progress);
         }
         position = pastAbsentFile.getOrDefault(shard, position);
@@ -141,15 +141,16 @@ final class ColdMover {
         return moved;
     }
 
-    /** Files move in order, so the oldest shows whether {@code cold.dir} has changed. */
+    /** Files move in order, so the oldest link shows whether {@code cold.dir} has changed. Any file may be lost, or back after a repair. */
     private boolean beginsElsewhere(ShardId shard, int throughPeriod) throws IOException {
         for (int period = firstPeriod; period <= throughPeriod; period++) {
-            List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
-            if (!files.isEmpty()) {
-                boolean elsewhere =
-                        ColdFolder.isElsewhere(host.file(shard, files.getFirst().name()), coldDirOf(shard));
-                begun.add(shard);
-                return elsewhere;
+            for (FileRef file : filesOfDay(shard, ArchiveNames.ofDay(period))) {
+                Path path = host.file(shard, file.name());
+                if (Files.isSymbolicLink(path)) {
+                    boolean elsewhere = ColdFolder.isElsewhere(path, coldDirOf(shard));
+                    begun.add(shard);
+                    return elsewhere;
+                }
             }
         }
         return false;

@@ -94,7 +94,8 @@ class ColdMoverTest {
         lookedAt.clear();
 
         assertThat(started().move(CLICKS, 1)).isOne();
-        assertThat(lookedAt).containsExactly(attempts(0), ArchiveNames.ofDay(0));
+        // The oldest link is the second day's.
+        assertThat(lookedAt).containsExactly(attempts(0), attempts(1), ArchiveNames.ofDay(0), ArchiveNames.ofDay(1));
         assertThat(progress(CLICKS).arrivals()).isEmpty();
         assertThat(started().move(CLICKS, 2)).isOne();
     }
@@ -156,6 +157,22 @@ class ColdMoverTest {
                 .hasParent(config("new").coldDir().resolve("click-0"));
         assertThat(config("cold").coldDir().resolve("click-0")).isEmptyDirectory();
         assertThat(startedWith("new").move(CLICKS, 2)).isZero();
+    }
+
+    @Test
+    void aNewColdFolderIsNoticedThoughTheOldestFileIsNoLink() throws Exception {
+        writeDay(0);
+        writeDay(1);
+        started().move(CLICKS, 1);
+        Files.delete(host.file(CLICKS, attempts(0)));
+        arrive(CLICKS, write(CLICKS, attempts(0)));
+
+        ColdMover mover = startedWith("new");
+        mover.move(CLICKS, 1);
+        mover.move(CLICKS, 1);
+
+        assertThat(host.file(CLICKS, attempts(1)).toRealPath())
+                .hasParent(config("new").coldDir().resolve("click-0"));
     }
 
     @Test
