@@ -15,4 +15,6 @@ A class that matches a backslash without holding one, `[!]-~ -[]`, found no file
 But it opens a pattern that matches nothing as a plain path. So `FilePatterns` gives such a path unescaped. By itself that read `a/b 1/` in place of `a\b [1]/` where both existed, so it first asks what the
 pattern matches, and refuses any other file by name.
 
+**Left.** A path with a backslash and two folders named `**` fails, with "Cannot use multiple '**' in one path". Exports to folders named `a\b`, `a**b`, `**`, `**/x/**`, `c\**` and `d\[1]` were written and verified.
+
 **Cost.** A write that fails for another cause is first tried again with less spill. **Tests.** `DatabaseTest`, and `OldRowsTest`, which now runs in such a folder.

@@ -1,0 +1,37 @@
+package clickledger.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated("It reads the log")
+class LateAnswerTest {
+    @Test
+    void anAnswerThatComesAfterTheServerHasStoppedIsNoError() {
+        CompletableFuture<Reply> answer = new CompletableFuture<>();
+        Route slow = Route.get("/v1/slow", "An answer, later").to("text/plain", _ -> answer);
+        try (FakeCluster cluster = new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(slow))) {
+            Thread.startVirtualThread(() -> catchThrowable(() -> cluster.client().get("/v1/slow")));
+            await().until(() -> answer.getNumberOfDependents() > 0);
+        }
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream real = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            answer.complete(new Reply(200, "text/plain", Map.of(), new byte[0], null));
+        } finally {
+            System.setErr(real);
+        }
+
+        assertThat(log.toString(UTF_8)).doesNotContain("RejectedExecutionException");
+    }
+}
