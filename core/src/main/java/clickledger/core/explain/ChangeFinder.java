@@ -19,8 +19,8 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
-import clickledger.core.replica.Refusal;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -162,7 +162,8 @@ record ChangeFinder(
                 clickId -> flipsIn(window, clickId, verdicts.apply(clickId), earlier.getOrDefault(clickId, List.of()))
                         .filter(inStretch)
                         .forEach(changes::add));
-        if (turn >= fromPosition
+        if (VerdictStory.isPosition(turn)
+                && turn >= fromPosition
                 && turn < counted.endPosition()
                 && changes.stream().noneMatch(change -> change.at().position() == turn)) {
             untoldFlipAt(turn, window).ifPresent(changes::add);
@@ -173,12 +174,14 @@ record ChangeFinder(
 
     /** Past the verdicts that a history tells, each flip has a publish of its own, whose turn is the position of its row. */
     private Optional<Found> untoldFlipAt(long position, ClickFilter window) {
-        List<VerdictRow> stored = history.search().verdicts(position, position + 1, 1).rows();
+        List<VerdictRow> stored =
+                history.search().verdicts(position, position + 1, 1).rows();
         if (!stored.isEmpty()) {
             VerdictRow verdict = stored.getFirst();
             Change.Kind kind =
                     verdict.verdict().action() == Verdict.Action.VOID ? Change.Kind.VOID : Change.Kind.REINSTATE;
-            return untoldFlip(verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), position, window);
+            return untoldFlip(
+                    verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), position, window);
         }
         // An attempt has ended the wait of a void, and nothing tells of which.
         return history.search().attempts(ANY_CLICK, position, position + 1, 1).rows().stream()
@@ -189,15 +192,17 @@ record ChangeFinder(
 
     private Optional<Found> untoldFlip(
             String clickId, Change.Kind kind, Moment at, @Nullable Long verdictPosition, ClickFilter window) {
-        if (turnsFrom == 0 || at.position() < turnsFrom || !verdicts.apply(clickId).endsBefore(at.position())) {
+        if (turnsFrom == 0
+                || at.position() < turnsFrom
+                || !verdicts.apply(clickId).endsBefore(at.position())) {
             return Optional.empty();
         }
         return clicksBefore(at.position() + 1, window, Set.of(clickId))
                 .filter(click -> window.matchesAdvertiser(click.attempt().advertiserId())
                         && window.matchesAd(click.attempt().adId()))
                 .findAny()
-                .map(click ->
-                        new Found(kind, at, keyOf(click), click.attempt().costMicros(), verdictPosition, at.position()));
+                .map(click -> new Found(
+                        kind, at, keyOf(click), click.attempt().costMicros(), verdictPosition, at.position()));
     }
 
     private Stream<StoredAttempt> clicksBefore(long position, ClickFilter window, Set<String> clickIds) {

@@ -225,7 +225,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (inputEnded) {
                 next.clientLeft(true);
             }
-            Futures.orLog(dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), this::unlessStopped));
+            Futures.orLog(
+                    dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), this::unlessStopped));
         }
         return true;
     }

@@ -107,6 +107,11 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
         return turn;
     }
 
+    /** No flip that is told has so high a turn. */
+    public static boolean isPosition(long turn) {
+        return turn >= VerdictHistory.MAX_TOLD;
+    }
+
     /** Whether verdicts before this position may be missing. A flip there has that position for its turn. */
     public boolean endsBefore(long position) {
         return endsBefore(verdicts, position);
