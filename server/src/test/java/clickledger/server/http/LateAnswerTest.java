@@ -20,8 +20,9 @@ class LateAnswerTest {
         CompletableFuture<Reply> answer = new CompletableFuture<>();
         Route slow = Route.get("/v1/slow", "An answer, later").to("text/plain", _ -> answer);
         try (FakeCluster cluster = new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(slow))) {
-            Thread.startVirtualThread(
-                    () -> catchThrowable(() -> cluster.client().get("/v1/slow")));
+            Thread.startVirtualThread(() -> {
+                var _ = catchThrowable(() -> cluster.client().get("/v1/slow"));
+            });
             await().until(() -> answer.getNumberOfDependents() > 0);
         }
         ByteArrayOutputStream log = new ByteArrayOutputStream();
