@@ -27,7 +27,9 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.Salvage;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -69,24 +71,32 @@ public final class ClickShard implements Replica {
         public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
             SoundCopies sound = new SoundCopies(files, archive, spec.calendar(), saved.archive(), lost);
-            ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
-            try (VerdictStore.Rebuild rebuild =
-                    verdicts.rebuild(spec, files, Objects.requireNonNull(saved.verdicts()), lost)) {
-                if (rebuild == null) {
-                    return checkpoint;
-                }
+            IdIndex.Restored index = ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
+            VerdictStore.Rebuilt histories = rebuildHistories(spec, files, sound, saved, lost);
+            Map<FileRef, FileRef> replacements = new HashMap<>(index.replacements());
+            replacements.putAll(histories.replacements());
+            if (replacements.isEmpty()) {
+                return checkpoint;
+            }
+            SavedShard mended = new SavedShard(
+                    saved.machine(), index.state(), histories.state(), saved.outbox(), saved.archive(), saved.checks());
+            List<FileRef> named = checkpoint.files().stream()
+                    .map(file -> replacements.getOrDefault(file, file))
+                    .toList();
+            return new Checkpoint(checkpoint.index(), Wire.encode(mended), named);
+        }
+
+        private VerdictStore.Rebuilt rebuildHistories(
+                ClusterSpec spec, FileStore files, SoundCopies sound, SavedShard saved, List<FileRef> lost) {
+            VerdictStore.Rebuilt unchanged = new VerdictStore.Rebuilt(Objects.requireNonNull(saved.verdicts()), Map.of());
+            try (VerdictStore.Rebuild rebuild = verdicts.rebuild(spec, files, unchanged.state(), lost)) {
                 ClickShardStatus.Counters rows = saved.machine().counters();
-                VerdictStore.Rebuilt rebuilt =
-                        HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
-                SavedShard mended = new SavedShard(
-                        saved.machine(), saved.ids(), rebuilt.state(), saved.outbox(), saved.archive(), saved.checks());
-                List<FileRef> named = checkpoint.files().stream()
-                        .map(file -> rebuilt.replacements().getOrDefault(file, file))
-                        .toList();
-                return new Checkpoint(checkpoint.index(), Wire.encode(mended), named);
+                return rebuild == null
+                        ? unchanged
+                        : HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
             } catch (DamagedFileException _) {
                 // The archive is not whole here either, and the caller reports what is left.
-                return checkpoint;
+                return unchanged;
             }
         }
     }

@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.SegmentReplay;
 import clickledger.core.io.DamagedFileException;
@@ -9,23 +10,26 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.ScratchStore;
 import clickledger.core.model.ClickRules;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Makes lost locators again. They are a function of the log, so replaying a segment's raw rows into an
  * index that stands just before it gives the same bytes. A result is kept only if its size and checksum are those that
- * the checkpoint names.
+ * the checkpoint names. A mended locator has traces of a leader's mistake, so the replay's takes its place under a new name.
  */
 final class IndexRestorer {
     private final SegmentedIdIndex.Settings settings;
     private final FileStore store;
     private final ArchivedRows archive;
-    private final byte[] state;
+    private final IndexState state;
     private final List<Segment> segments;
     private final Set<FileRef> wanted;
     private final Set<FileRef> foundDamaged = new HashSet<>();
+    private final Map<FileRef, FileRef> replacements = new HashMap<>();
 
     IndexRestorer(
             SegmentedIdIndex.Settings settings,
@@ -36,12 +40,12 @@ final class IndexRestorer {
         this.settings = settings;
         this.store = store;
         this.archive = archive;
-        this.state = state;
-        segments = IndexState.decode(state, store, archive).segments();
+        this.state = IndexState.decode(state, store, archive);
+        segments = this.state.segments();
         wanted = new HashSet<>(lost);
     }
 
-    void restore() {
+    IdIndex.Restored restore() {
 
         int known;
         do {
@@ -55,6 +59,7 @@ final class IndexRestorer {
                         isWanted(segment) && segments.getFirst().info().number() > 0)
                 .findFirst()
                 .ifPresent(last -> replay(0, last.info().number()));
+        return new IdIndex.Restored(state.write().state(), replacements);
     }
 
     private void replayWanted() {
@@ -86,6 +91,7 @@ final class IndexRestorer {
                 if (wanted.remove(written.files().getLast())) {
                     scratch.publish(written.files().getLast());
                 }
+                replaceIfMended(number, written, scratch);
                 index.checkpointSaved(written);
             }
         } catch (DamagedFileException damage) {
@@ -98,11 +104,23 @@ final class IndexRestorer {
         }
     }
 
+    private void replaceIfMended(long number, IdCheckpoint replayed, FileStore scratch) {
+        long place = number - state.borders().firstKept();
+        if (place >= 0) {
+            Segment segment = segments.get((int) place);
+            FileRef lost = segment.writeLocator();
+            if (segment.isMended() && isWanted(segment)) {
+                Segment right = IndexState.decode(replayed.state(), scratch, archive).segments().getLast();
+                replacements.put(lost, segment.replaceLocator(right));
+            }
+        }
+    }
+
     private IndexState stateBefore(long number, FileStore scratch) {
         if (number == 0) {
             return IndexState.EMPTY;
         }
-        IndexState now = IndexState.decode(state, scratch, archive);
+        IndexState now = IndexState.decode(state.write().state(), scratch, archive);
         long firstKept = now.borders().firstKept();
         List<Segment> earlier = now.segments().subList(0, (int) (number - firstKept));
         SegmentInfo next = now.segments().get(earlier.size()).info();

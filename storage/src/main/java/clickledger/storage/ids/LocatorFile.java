@@ -76,9 +76,11 @@ final class LocatorFile implements Locator {
 
     /**
      * Writes a copy in which these rows are the duplicates, and other valid attempts are clicks. Which rows are their ids' latest
-     * stays as it is, and so do the moves: the fingerprint table has taken those in.
+     * stays as it is.
+     *
+     * @param keepsMoves as it must if a fingerprint table has taken those in
      */
-    FileRef writeWith(BitSet duplicateRows, int rows, FileStore store, String name) {
+    FileRef writeWith(BitSet duplicateRows, int rows, boolean keepsMoves, FileStore store, String name) {
         long[] marks = new long[rows];
         Arrays.fill(marks, RowMarks.VERDICT);
         LongArrayList moves = new LongArrayList();
@@ -100,7 +102,7 @@ final class LocatorFile implements Locator {
                 }
             }
         }
-        return write(store, name, new RowMarks(marks, rows), moves.toLongArray());
+        return write(store, name, new RowMarks(marks, rows), keepsMoves ? moves.toLongArray() : new long[0]);
     }
 
     private static FileRef write(FileStore store, String name, RowMarks marks, long[] moves) {

@@ -177,15 +177,28 @@ final class Segment implements RawSegment, DecidedSegment {
 
     @Override
     public Runnable mend(BitSet duplicateRows) {
-        LocatorFile wrong = locatorFile();
-        String name =
-                Formats.locatorName(info.number(), Formats.mendsOf(wrong.ref().name()) + 1);
-        FileRef mended = wrong.writeWith(duplicateRows, info.attempts() + info.verdicts(), store, name);
+        FileRef mended =
+                locatorFile().writeWith(duplicateRows, info.attempts() + info.verdicts(), true, store, nextName());
         return () -> {
             // The rows in memory carry the old decisions.
             dropBuffer();
             locatorRef = mended;
         };
+    }
+
+    /**
+     * Takes the decisions of a replay in place of a lost locator. It takes no moves: later segments may make the same one, and the
+     * second would cancel another id's entry.
+     */
+    FileRef replaceLocator(Segment replayed) {
+        FileRef written = replayed.locatorFile()
+                .writeWith(replayed.duplicateRows(), info.attempts() + info.verdicts(), false, store, nextName());
+        locatorRef = written;
+        return written;
+    }
+
+    private String nextName() {
+        return Formats.locatorName(info.number(), Formats.mendsOf(writeLocator().name()) + 1);
     }
 
     long bufferBytes() {

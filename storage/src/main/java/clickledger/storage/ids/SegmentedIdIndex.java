@@ -103,8 +103,8 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
-        public void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
-            new IndexRestorer(settings(spec), files, archive, state, lost).restore();
+        public Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
+            return new IndexRestorer(settings(spec), files, archive, state, lost).restore();
         }
 
         private Settings settings(ClusterSpec spec) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
 import java.util.HashMap;
@@ -58,6 +59,30 @@ class IndexRestorerTest {
         assertSameContents(rest);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 3, 100", "2, 3, 30", "3, 20, 30", "4, 90, 100", "5, 90, 30"})
+    void replacesLostMendedLocatorsWithOnesThatGiveTheSameAnswers(long seed, int days, int lostPercent)
+            throws Exception {
+        Random random = new Random(seed);
+        checked.reopen(fill(random, days));
+        checked.index.segments(0, Long.MAX_VALUE).stream()
+                .filter(_ -> random.nextBoolean())
+                .forEach(segment -> segment.mend(segment.duplicateRows()).run());
+        IdCheckpoint checkpoint = checked.checkpoint();
+        checked.close();
+        List<FileRef> lost = lose(checkpoint, _ -> random.nextInt(100) < lostPercent);
+
+        IdIndex.Restored restored = restore(checkpoint, lost);
+
+        List<FileRef> named = IndexState.files(restored.state());
+        assertEquals(named.stream().map(FileRef::name).sorted().toList(), checked.names(".locator"));
+        assertFalse(restored.replacements().isEmpty());
+        checked.reopen(new IdCheckpoint(restored.state(), named));
+        checked.checkAllIds();
+        checked.checkSearch(500);
+        checked.append(new RandomTraffic(new Random(seed)).batch(500, checked.nowMs));
+    }
+
     private IdCheckpoint fill(Random random, int days) throws Exception {
         RandomTraffic traffic = new RandomTraffic(random);
         int steps = 400;
@@ -80,8 +105,8 @@ class IndexRestorerTest {
         return lost;
     }
 
-    private void restore(IdCheckpoint checkpoint, List<FileRef> lost) {
-        new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost).restore();
+    private IdIndex.Restored restore(IdCheckpoint checkpoint, List<FileRef> lost) {
+        return new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost).restore();
     }
 
     private Map<String, byte[]> contents() {

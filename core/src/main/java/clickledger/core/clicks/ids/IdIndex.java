@@ -40,11 +40,14 @@ public interface IdIndex extends AutoCloseable {
         byte[] stateBefore(long segment, long position);
 
         /**
-         * Writes lost files of a checkpoint again, byte for byte, from the archive. No index may be open on the store.
+         * Writes lost files of a checkpoint again from the archive. No index may be open on the store.
          * It blocks, and skips the files that are not the index's and those that it has no source for.
          */
-        void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
+        Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
     }
+
+    /** The state to go on from. It names these other files in place of those that can't be made byte for byte. */
+    record Restored(byte[] state, Map<FileRef, FileRef> replacements) {}
 
     /** What the rolled segments say of some attempts. It stays valid, whatever the index does meanwhile. */
     interface Probe {
