@@ -2,33 +2,33 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.mending.AfterCheck;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.replica.ShardId;
-import clickledger.core.sealing.GetPeriod;
-import clickledger.simulation.world.Node;
-import clickledger.simulation.world.Scheduler;
-import clickledger.simulation.world.World;
-import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.mending.AfterCheck;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
-import clickledger.simulation.world.Member;
-import clickledger.storage.archive.ParquetArchive;
 import clickledger.simulation.world.Interposer;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.EnumSource;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A click shard's derived files are lost on all replicas, and are made again from the archive. */
 class LostEverywhereTest {
@@ -110,7 +110,9 @@ class LostEverywhereTest {
 
     private Replica.Factory erring(Replica.Factory real) {
         return Interposer.around(Replica.Factory.class, real, (method, arguments, call) -> {
-            if (method.equals("open") && arguments[0] instanceof ReplicaContext context && context.shard().equals(SHARD)) {
+            if (method.equals("open")
+                    && arguments[0] instanceof ReplicaContext context
+                    && context.shard().equals(SHARD)) {
                 return fault.in(Product.clicks(context.node(), new ParquetArchive()), _ -> errs)
                         .open(context, (Checkpoint) arguments[1]);
             }
@@ -140,7 +142,8 @@ class LostEverywhereTest {
 
     private void awaitHealth() {
         await(() -> world.group(SHARD).members().stream()
-                .allMatch(member -> DiskFaults.isHealthy(member.node()) && member.disk().isWhole()));
+                .allMatch(member ->
+                        DiskFaults.isHealthy(member.node()) && member.disk().isWhole()));
     }
 
     private ItemStatus send(String clickId, Verdict.Action action, Long eventTimeMs) {
@@ -153,9 +156,13 @@ class LostEverywhereTest {
 
     private long sealedClicks(int period) {
         time.advanceTo(world.spec().calendar().cutMs(period));
-        Seal seal = inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null).seal();
+        Seal seal = inspector
+                .await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null)
+                .seal();
         if (period > day) {
-            assertThat(seal.recount().adjustments()).as("what the fast path got wrong after the loss").isZero();
+            assertThat(seal.recount().adjustments())
+                    .as("what the fast path got wrong after the loss")
+                    .isZero();
         }
         return seal.clicks();
     }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A period whose verdicts reach back a week, and what an auditor can prove of the old rows that its export carries. */
 class CarriedRowsTest {
@@ -146,6 +147,34 @@ class CarriedRowsTest {
         assertFails(
                 message,
                 forged.change(kind + "_carried", change).resealArchive().verify());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"attempts_carried-more.parquet, true", "attempts_carried.parquet, false"})
+    void refusesASecondOrMisnamedCarriedFile(String name, boolean beside, @TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(export(DAY), temporary);
+        Path file = forged.named("attempts_carried").getFirst();
+        Files.copy(file, file.resolveSibling(name));
+        if (!beside) {
+            Files.delete(file);
+        }
+        forged.changeSeal(seal -> {
+            ObjectNode named = (ObjectNode) seal.findParents("sha256").stream()
+                    .filter(carried -> carried.get("name")
+                            .asString()
+                            .equals(file.getFileName().toString()))
+                    .findFirst()
+                    .orElseThrow();
+            if (beside) {
+                String shard = file.getParent().getFileName().toString().replace("click-", "");
+                seal.withArray("/click_shards/" + shard + "/carried")
+                        .add(named.deepCopy().put("name", name));
+            } else {
+                named.put("name", name);
+            }
+        });
+
+        assertFails(name + " is not named like the one file of carried attempts", forged.verify());
     }
 
     /** Each leaves the period's bill as it is, so that only the earlier export can tell. */

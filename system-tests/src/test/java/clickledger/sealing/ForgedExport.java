@@ -6,7 +6,11 @@ import clickledger.recount.Database;
 import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.support.Command;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +19,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,6 +40,30 @@ record ForgedExport(Path folder) {
         try (Stream<Path> paths = Files.walk(export)) {
             return paths.filter(Files::isRegularFile).sorted().toList();
         }
+    }
+
+    interface FooterChange {
+        /** @param before the file up to its footer, to which it may add */
+        void apply(FileMetaData footer, ByteArrayOutputStream before) throws IOException;
+    }
+
+    static void changeFooter(Path file, FooterChange change) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int trailerAt = bytes.length - 8;
+        int footerAt = trailerAt
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(trailerAt);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerAt, trailerAt - footerAt));
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(bytes, 0, footerAt);
+        change.apply(footer, out);
+        int newFooterAt = out.size();
+        Util.writeFileMetaData(footer, out);
+        out.write(ByteBuffer.allocate(8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(out.size() - newFooterAt)
+                .put(bytes, 0, 4)
+                .array());
+        Files.write(file, out.toByteArray());
     }
 
     /** Makes it what 0.2.0 would have sealed and exported. */

@@ -4,6 +4,7 @@ import static clickledger.sealing.MiscountingLedger.DOUBLED_AD;
 import static clickledger.sealing.MiscountingLedger.LOST_AD;
 import static clickledger.sealing.MiscountingLedger.SHIFTED_AD;
 import static clickledger.support.Command.clickledger;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,8 +19,6 @@ import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
@@ -255,6 +255,11 @@ class SealAndAuditTest {
             2 | invoices-    | UPDATE t SET rounding_micros = rounding_micros + 1     | is rounded wrongly
             2 | invoices-    | UPDATE t SET salt = 'short'                            | or a strange salt
             2 | invoices-    | UPDATE t SET cost_micros = cost_micros + 10000         | is not the sum of its lines
+            2 | invoices-    | UPDATE t SET clicks = clicks + 1                       | is not the sum of its lines
+            2 | invoices-    | UPDATE t SET voided = voided + 1                       | is not the sum of its lines
+            2 | invoices-    | DELETE FROM t WHERE advertiser_id = 77                 | advertiser 77 is not the sum
+            2 | invoices-    | ALTER TABLE t DROP salt; ALTER TABLE t DROP series     | has other columns than its table
+            2 | publishes-   | DELETE FROM t                                          | has other entries than its publishes
             2 | invoices-    | UPDATE t SET amount_due = amount_due + 1               | is rounded wrongly
             2 | invoices-    | UPDATE t SET number = number + 1                       | is numbered out of turn
             2 | invoices-    | UPDATE t SET earlier_cost_micros = 1000000             | doesn't lead to the invoices' root
@@ -425,36 +430,87 @@ class SealAndAuditTest {
         assertFails("has false statistics for advertiser_id", forged.verify());
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "lines-, rows, has another number of rows than its footer says",
+        "attempts., rows, is not empty",
+        "lines-, nulls, has false statistics for advertiser_id",
+        "lines-, bloom, has a Bloom filter",
+        "entries-, first text, has false statistics for reason",
+        "entries-, last text, has false statistics for reason"
+    })
+    void refusesAFooterThatCouldMisleadAReader(String files, String lie, String message, @TempDir Path temporary)
+            throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        ForgedExport.changeFooter(forged.named(files).getFirst(), (footer, _) -> {
+            switch (lie) {
+                case "rows" -> footer.setNum_rows(footer.getNum_rows() + 1);
+                case "nulls" -> column(footer, "advertiser_id").getStatistics().setNull_count(1);
+                case "bloom" -> column(footer, "advertiser_id").setBloom_filter_offset(4);
+                case "first text" -> column(footer, "reason").getStatistics().setMin_value("z".getBytes(UTF_8));
+                default -> column(footer, "reason").getStatistics().setMax_value("a".getBytes(UTF_8));
+            }
+        });
+
+        assertFails(message, forged.verify());
+    }
+
+    @Test
+    void refusesLedgerShardsThatHaveChangedPlaces(@TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Files.move(temporary.resolve("ledger-0"), temporary.resolve("aside"));
+        Files.move(temporary.resolve("ledger-1"), temporary.resolve("ledger-0"));
+        Files.move(temporary.resolve("aside"), temporary.resolve("ledger-1"));
+        forged.changeSeal(seal -> seal.withArray("ledger_shards")
+                .insert(1, seal.withArray("ledger_shards").remove(0)));
+
+        assertFails("belongs to another shard", forged.verify());
+    }
+
+    @Test
+    void refusesAnEarlierExportThatTheSealsDoNotLeadBackTo(@TempDir Path temporary) throws IOException {
+        ForgedExport.copy(folder.resolve(LONG_DAY), temporary)
+                .changeSeal(seal -> seal.put("currency", "XTS"))
+                .verify()
+                .succeeded();
+
+        assertFails(
+                "of " + NEXT_DAY + " doesn't follow the seal of " + LONG_DAY,
+                folder.resolve(EMPTY_DAY),
+                "--earlier",
+                folder.resolve(NEXT_DAY),
+                "--earlier",
+                temporary);
+    }
+
+    /** {@code sha256sum} would read the first of the two lines too. */
+    @Test
+    void refusesAListThatNamesAFileTwice(@TempDir Path temporary) throws IOException {
+        ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Path list = temporary.resolve("SHA256SUMS");
+        Files.writeString(list, "0".repeat(64) + "  seal.json\n" + Files.readString(list));
+
+        assertFails("is not a sorted list of hashes and names", temporary);
+    }
+
     /** Readers other than DuckDB skip pages by the one index, and find them by the other. */
     @ParameterizedTest
     @CsvSource({"1, true", "2, true", "2, false"})
     void refusesAPageIndex(int format, boolean ofValues, @TempDir Path temporary) throws IOException {
         ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
         Path file = (format == 1 ? forged.asFormat1() : forged).named("lines-").getFirst();
-        byte[] bytes = Files.readAllBytes(file);
-        int footerAt = bytes.length
-                - 8
-                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
-        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerAt, bytes.length));
-        ColumnChunk chunk = footer.getRow_groups().getLast().getColumns().getLast();
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        out.write(bytes, 0, footerAt);
-        if (ofValues) {
-            List<ByteBuffer> zero = List.of(ByteBuffer.allocate(16));
-            Util.writeColumnIndex(new ColumnIndex(List.of(false), zero, zero, BoundaryOrder.UNORDERED), out);
-            chunk.setColumn_index_offset(footerAt).setColumn_index_length(out.size() - footerAt);
-        } else {
-            Util.writeOffsetIndex(new OffsetIndex(List.of(new PageLocation(4, 1, 0))), out);
-            chunk.setOffset_index_offset(footerAt).setOffset_index_length(out.size() - footerAt);
-        }
-        int newFooterAt = out.size();
-        Util.writeFileMetaData(footer, out);
-        out.write(ByteBuffer.allocate(8)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(out.size() - newFooterAt)
-                .put(bytes, 0, 4)
-                .array());
-        Files.write(file, out.toByteArray());
+        ForgedExport.changeFooter(file, (footer, out) -> {
+            ColumnChunk chunk = footer.getRow_groups().getLast().getColumns().getLast();
+            int at = out.size();
+            if (ofValues) {
+                List<ByteBuffer> zero = List.of(ByteBuffer.allocate(16));
+                Util.writeColumnIndex(new ColumnIndex(List.of(false), zero, zero, BoundaryOrder.UNORDERED), out);
+                chunk.setColumn_index_offset(at).setColumn_index_length(out.size() - at);
+            } else {
+                Util.writeOffsetIndex(new OffsetIndex(List.of(new PageLocation(4, 1, 0))), out);
+                chunk.setOffset_index_offset(at).setOffset_index_length(out.size() - at);
+            }
+        });
 
         assertFails(temporary.relativize(file) + " has a page index", forged.verify());
     }
@@ -503,6 +559,14 @@ class SealAndAuditTest {
                 .readTree(export.succeeded().out())
                 .required("fetched_bytes")
                 .asLong();
+    }
+
+    private static ColumnMetaData column(FileMetaData footer, String name) {
+        return footer.getRow_groups().getFirst().getColumns().stream()
+                .map(ColumnChunk::getMeta_data)
+                .filter(column -> column.getPath_in_schema().contains(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static JsonNode period(String day) {

@@ -88,7 +88,8 @@ public final class ClickShard implements Replica {
 
         private VerdictStore.Rebuilt rebuildHistories(
                 ClusterSpec spec, FileStore files, SoundCopies sound, SavedShard saved, List<FileRef> lost) {
-            VerdictStore.Rebuilt unchanged = new VerdictStore.Rebuilt(Objects.requireNonNull(saved.verdicts()), Map.of());
+            VerdictStore.Rebuilt unchanged =
+                    new VerdictStore.Rebuilt(Objects.requireNonNull(saved.verdicts()), Map.of());
             try (VerdictStore.Rebuild rebuild = verdicts.rebuild(spec, files, unchanged.state(), lost)) {
                 ClickShardStatus.Counters rows = saved.machine().counters();
                 return rebuild == null

@@ -110,7 +110,9 @@ final class IndexRestorer {
             Segment segment = segments.get((int) place);
             FileRef lost = segment.writeLocator();
             if (segment.isMended() && isWanted(segment)) {
-                Segment right = IndexState.decode(replayed.state(), scratch, archive).segments().getLast();
+                Segment right = IndexState.decode(replayed.state(), scratch, archive)
+                        .segments()
+                        .getLast();
                 replacements.put(lost, segment.replaceLocator(right));
             }
         }

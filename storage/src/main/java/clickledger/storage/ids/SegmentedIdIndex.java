@@ -103,7 +103,8 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
-        public Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
+        public Restored restore(
+                ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
             return new IndexRestorer(settings(spec), files, archive, state, lost).restore();
         }
 
