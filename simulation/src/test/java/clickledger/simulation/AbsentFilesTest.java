@@ -2,11 +2,13 @@ package clickledger.simulation;
 
 import static clickledger.simulation.DiskFaults.isHealthy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.host.NumberList;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
@@ -15,7 +17,9 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +37,7 @@ class AbsentFilesTest {
 
     private static final List<String> OLD = days(30);
 
+    private final Map<Integer, FileStore> stores = new HashMap<>();
     private Scheduler scheduler;
     private World world;
     private Inspector inspector;
@@ -297,6 +302,49 @@ class AbsentFilesTest {
     }
 
     @Test
+    void theSimulationThenExcusesNoOtherFile() {
+        leaveTheThirdWaitingForAFile();
+        world.skipWallClocks(600_000);
+        await(third::ready);
+
+        assertTheSimulationObjectsToDeleting(FILES + 4);
+    }
+
+    @Test
+    void norThatFileOnceItHasCome() {
+        leaveTheThirdWaitingForAFile();
+        world.skipWallClocks(600_000);
+        await(third::ready);
+        world.node(5).start();
+        await(world.awaitedFiles()::haveCome);
+        await(() -> isHealthy(third));
+        new MendAudit(inspector).run();
+
+        assertTheSimulationObjectsToDeleting(FILES + 2);
+    }
+
+    @Test
+    void aSoundNodeDoesWithoutAPartAndAllThatItNames() {
+        writeTheDaysOnSoundDisks(5);
+        third.crash();
+        addAHundredNumbers(NUMBERS);
+        String part = first.dataDisk().paths(SHARD + "/files/.*" + CheckpointPart.SUFFIX).stream()
+                .filter(path -> !third.dataDisk().exists(path))
+                .findFirst()
+                .orElseThrow();
+        damageAllCopiesInReach(part);
+        third.start();
+        assertThat(scheduler.runUntil(third::ready, 10_000)).isFalse();
+
+        world.skipWallClocks(600_000);
+        await(third::ready);
+        assertThat(world.awaitedFiles().haveCome()).isFalse();
+
+        world.node(5).start();
+        await(world.awaitedFiles()::haveCome);
+    }
+
+    @Test
     void theWaitForOneFileDoesNotShortenThatForAnother() {
         leaveTheThirdWaitingForAFile();
         byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
@@ -364,6 +412,14 @@ class AbsentFilesTest {
         return path;
     }
 
+    private void assertTheSimulationObjectsToDeleting(int file) {
+        assertThatThrownBy(() -> {
+                    stores.get(third.id()).delete("numbers-" + file + FileStore.ARCHIVE_SUFFIX);
+                    scheduler.runFor(0);
+                })
+                .hasMessageStartingWith("CHECKPOINT_IS_WHOLE");
+    }
+
     private void addAHundredNumbers(int from) {
         for (int number = from; number < from + 100; number++) {
             inspector.ask(SHARD, new NumberList.Add(number, 1000));
@@ -372,7 +428,10 @@ class AbsentFilesTest {
     }
 
     private String damageAllCopiesInReach(int file) {
-        String path = SHARD + "/files/numbers-" + file + FileStore.ARCHIVE_SUFFIX;
+        return damageAllCopiesInReach(SHARD + "/files/numbers-" + file + FileStore.ARCHIVE_SUFFIX);
+    }
+
+    private String damageAllCopiesInReach(String path) {
         world.node(5).crash();
         for (int id : List.of(1, 2, 4)) {
             world.node(id).expectDamagedFiles();
@@ -389,6 +448,7 @@ class AbsentFilesTest {
     private void writeTheDaysOnSoundDisks(int nodes) {
         scheduler = new Scheduler(1);
         world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
+            stores.put(context.node(), context.files());
             NumberList list = new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX);
             if (readsAtOpening && checkpoint != null) {
                 list.load(checkpoint.files());

@@ -135,6 +135,7 @@ final class Faults {
         scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
         long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
         while (!disks.isOver()
+                || !world.awaitedFiles().haveCome()
                 || !world.agreesOnRoster()
                 || !world.nodes().stream().allMatch(Node::ready)
                 || !world.groups().stream().allMatch(Group::isPlaced)) {

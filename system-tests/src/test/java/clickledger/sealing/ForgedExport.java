@@ -43,7 +43,7 @@ record ForgedExport(Path folder) {
     }
 
     interface FooterChange {
-        /** @param before the file up to its footer, to which it may add */
+        /** It may add to {@code before}, which is the file up to its footer. */
         void apply(FileMetaData footer, ByteArrayOutputStream before) throws IOException;
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Carries requests and answers, encoded as on the wire. It loses, repeats, delays and so reorders them. */
 public final class Network {
@@ -82,9 +83,19 @@ public final class Network {
 
     /** For how long it has carried every message promptly. */
     long calmForMs() {
-        return cut.isEmpty() && withoutData.isEmpty() && trouble == 0 && distanceMs == 0
-                ? Math.max(0, scheduler.nowMs() - calmSinceMs)
-                : 0;
+        return cut.isEmpty() && withoutData.isEmpty() ? untroubledForMs() : 0;
+    }
+
+    /** Likewise, between these two nodes. */
+    long calmForMs(int one, int other) {
+        return Stream.of(new Link(one, other), new Link(other, one))
+                        .anyMatch(link -> cut.contains(link) || withoutData.contains(link))
+                ? 0
+                : untroubledForMs();
+    }
+
+    private long untroubledForMs() {
+        return trouble == 0 && distanceMs == 0 ? Math.max(0, scheduler.nowMs() - calmSinceMs) : 0;
     }
 
     /** A dead leader's late heartbeats put off an election, so the trouble lasts until the last held message has come. */

@@ -247,7 +247,9 @@ final class Program implements Machine {
                 .anyMatch(cause -> node.hasBadDisk()
                         ? cause instanceof IOException || cause instanceof DamagedFileException
                         // Nobody may have waited for that work until the disk was sound again.
-                        : SimulatedDisk.isRefusal(cause));
+                        : SimulatedDisk.isRefusal(cause)
+                                || (cause instanceof DamagedFileException damage
+                                        && node.world().awaitedFiles().mayFailToRead(node, damage.file())));
 
         if (alive && !node.mayFail() && !ofDisk) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);

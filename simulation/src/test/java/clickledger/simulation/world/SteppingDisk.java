@@ -11,18 +11,11 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A disk as one program sees it. Each change is a step at which the node may crash, and none may break a durable checkpoint. */
 final class SteppingDisk {
-    /** For how long a copy must wait for a node that is away, as docs/internals/replication.md says. */
-    private static final long COPY_WAITS_MS = 600_000;
-
-    /** The others have heard of a node that has run soundly for this long. */
-    private static final long IN_REACH_MS = 2000;
-
     private final SimulatedDisk disk;
     private final Program program;
 
@@ -105,6 +98,7 @@ final class SteppingDisk {
                 FileRef file = sink.finish();
                 begunMs(shard).remove(name);
                 changes(shard, name, file);
+                awaited().came(member(shard), file);
                 program.step(() -> shard + " wrote " + name);
                 return file;
             }
@@ -121,15 +115,12 @@ final class SteppingDisk {
             ShardId shard = shardOf(path);
             Map<String, FileRef> before = checkpointed.remove(shard);
             if (method.equals("replace")) {
-                if (lacksOnlyWhatItWaitedFor(shard)) {
-                    program.node().trace("does without files of " + shard + " that it has waited for");
-                    program.node().expectDamagedFiles();
-                }
+                judgeAbsentFiles(shard);
                 for (FileRef file : named(shard).values()) {
                     boolean known = before != null && file.equals(before.get(file.name()));
                     program.scheduler()
                             .check(
-                                    known || folder(shard).has(file),
+                                    known || folder(shard).has(file) || awaited().mayLack(member(shard), file),
                                     Invariant.CHECKPOINT_IS_WHOLE,
                                     () -> "a checkpoint names the absent " + file);
                 }
@@ -137,31 +128,15 @@ final class SteppingDisk {
         }
     }
 
-    /** The damage of another node's disk then becomes its own, until the holder is back. */
-    private boolean lacksOnlyWhatItWaitedFor(ShardId shard) {
-        long overdueMs = program.node().world().elapsedMs() - COPY_WAITS_MS;
-        Set<String> overdue = begunMs(shard).entrySet().stream()
-                .filter(begun -> begun.getValue() <= overdueMs)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
-        if (overdue.isEmpty() || program.node().mayHoldDamage()) {
-            return false;
+    private void judgeAbsentFiles(ShardId shard) {
+        if (!begunMs(shard).isEmpty() && !program.node().mayHoldDamage()) {
+            for (FileRef file : folder(shard).absentFiles()) {
+                Long askedAtMs = begunMs(shard).get(file.name());
+                if (askedAtMs != null && !awaited().mayLack(member(shard), file)) {
+                    awaited().judge(member(shard), file, askedAtMs);
+                }
+            }
         }
-        List<FileRef> absent = folder(shard).absentFiles();
-        return !absent.isEmpty()
-                && absent.stream().allMatch(file -> overdue.contains(file.name()) && isLostInReach(shard, file));
-    }
-
-    /** Whether a node with a damaged disk lacks the file, and none that has it is in reach. */
-    private boolean isLostInReach(ShardId shard, FileRef file) {
-        Map<Boolean, List<Node>> byHolding = program.node().world().nodes().stream()
-                .collect(Collectors.partitioningBy(node -> folder(node, shard).has(file)));
-        return byHolding.get(false).stream().anyMatch(Node::mayHoldDamage)
-                && byHolding.get(true).stream().noneMatch(SteppingDisk::isInReach);
-    }
-
-    private static boolean isInReach(Node node) {
-        return node.ready() && Math.min(node.calmForMs(), node.world().network().calmForMs()) >= IN_REACH_MS;
     }
 
     private Map<String, Long> begunMs(ShardId shard) {
@@ -172,7 +147,7 @@ final class SteppingDisk {
         FileRef needed = named(shard).get(name);
         program.scheduler()
                 .check(
-                        needed == null || needed.equals(content),
+                        needed == null || needed.equals(content) || (content == null && awaited().mayLack(member(shard), needed)),
                         Invariant.CHECKPOINT_IS_WHOLE,
                         () -> name + ", which the durable checkpoint names, was "
                                 + (content == null ? "deleted" : "changed"));
@@ -186,16 +161,26 @@ final class SteppingDisk {
         return checkpointed.computeIfAbsent(
                 shard,
                 _ -> folder(shard)
-                        .checkpointedFiles(parts.computeIfAbsent(shard, _ -> new HashMap<>()))
+                        .checkpointedFiles(parts(shard))
                         .collect(Collectors.toMap(FileRef::name, file -> file, (first, _) -> first)));
     }
 
-    private clickledger.simulation.world.Disk folder(ShardId shard) {
-        return folder(program.node(), shard);
+    private Map<FileRef, List<FileRef>> parts(ShardId shard) {
+        Map<FileRef, List<FileRef>> known = parts.computeIfAbsent(shard, _ -> new HashMap<>());
+        awaited().parts().forEach(known::putIfAbsent);
+        return known;
     }
 
-    private static clickledger.simulation.world.Disk folder(Node node, ShardId shard) {
-        return new clickledger.simulation.world.Disk(node::steadyDataDisk, shard);
+    private AwaitedFiles awaited() {
+        return program.node().world().awaitedFiles();
+    }
+
+    private Member member(ShardId shard) {
+        return new Member(program.node(), shard);
+    }
+
+    private clickledger.simulation.world.Disk folder(ShardId shard) {
+        return member(shard).disk();
     }
 
     private ShardId shardOf(String path) {

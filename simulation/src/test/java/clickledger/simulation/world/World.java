@@ -46,6 +46,7 @@ public final class World {
     private final List<Node> nodes = new ArrayList<>();
     private final Map<ShardId, Group> groups = new LinkedHashMap<>();
     private final Founders founders = new Founders(this);
+    private final AwaitedFiles awaitedFiles = new AwaitedFiles(this);
     private Consumer<Node> onEvent = _ -> {};
     private ClusterDefinition definition;
     private NodeService service = (_, _) -> Caller.absent();
@@ -213,6 +214,10 @@ public final class World {
         return node(id).predecessor()
                 .filter(old -> old.running() && scheduler.chance(0.1))
                 .orElse(node(id));
+    }
+
+    public AwaitedFiles awaitedFiles() {
+        return awaitedFiles;
     }
 
     public long msSinceSkip() {
