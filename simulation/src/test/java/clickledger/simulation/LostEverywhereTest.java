@@ -64,10 +64,12 @@ class LostEverywhereTest {
 
         assertThat(send("c0", Verdict.Action.VOID, clickedMs)).isEqualTo(ItemStatus.DUPLICATE);
         for (int i = 0; i < 10; i++) {
-            assertThat(send("c" + i, Verdict.Action.RETRACT, null)).isEqualTo(ItemStatus.ACCEPTED);
+            assertStored("c" + i, Verdict.Action.RETRACT, null);
         }
         assertThat(sealedClicks(day + 1)).isEqualTo(10);
         awaitHealth();
+        // It holds each answer to the model's for that very row of the archive.
+        new ArchiveAudit(inspector, new ArchiveRows(), writers).truths(time.nowMs());
     }
 
     @ParameterizedTest
@@ -87,7 +89,7 @@ class LostEverywhereTest {
         lose("ids-mended-.*", true, true);
 
         for (int i = 0; i < 10; i++) {
-            assertThat(send("c" + i, Verdict.Action.VOID, clickedMs)).isEqualTo(ItemStatus.ACCEPTED);
+            assertStored("c" + i, Verdict.Action.VOID, clickedMs);
         }
         assertThat(sealedClicks(day + 1)).isEqualTo(-10);
         awaitHealth();
@@ -104,7 +106,7 @@ class LostEverywhereTest {
 
         lose("ids-.*locator", true, true);
 
-        assertThat(send("c0", Verdict.Action.VOID, clickedMs)).isEqualTo(ItemStatus.ACCEPTED);
+        assertStored("c0", Verdict.Action.VOID, clickedMs);
         assertThat(sealedClicks(day)).isEqualTo(CLICKS - 1);
     }
 
@@ -144,6 +146,11 @@ class LostEverywhereTest {
         await(() -> world.group(SHARD).members().stream()
                 .allMatch(member ->
                         DiskFaults.isHealthy(member.node()) && member.disk().isWhole()));
+    }
+
+    /** A leader that meets the damage stops, and the request is sent again. The seal shows that it took effect once. */
+    private void assertStored(String clickId, Verdict.Action action, Long eventTimeMs) {
+        assertThat(send(clickId, action, eventTimeMs)).isIn(ItemStatus.ACCEPTED, ItemStatus.DUPLICATE);
     }
 
     private ItemStatus send(String clickId, Verdict.Action action, Long eventTimeMs) {

@@ -40,7 +40,10 @@ record MendAudit(Inspector inspector) {
                         .filter(mend -> isSound || !AFTER_A_WRONG_VALUE.contains(mend.kind()))
                         .filter(mend -> !(node.hasHadDamage() && AFTER_DAMAGE.contains(mend.kind())))
                         .filter(mend -> !(mend.kind().equals(Derived.DAMAGED_FILE.label())
-                                && inspector.world().awaitedFiles().explain(new Member(node, mend.shard()), mend.lastDetail())))
+                                && inspector
+                                        .world()
+                                        .awaitedFiles()
+                                        .explain(new Member(node, mend.shard()), mend.lastDetail())))
                         .toList();
                 inspector.checkEqual(
                         mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");

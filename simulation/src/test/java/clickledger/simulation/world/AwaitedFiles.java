@@ -3,7 +3,6 @@ package clickledger.simulation.world;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
-import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +89,8 @@ public final class AwaitedFiles {
     }
 
     boolean mayLack(Member member, FileRef file) {
-        return excuses.stream().anyMatch(excuse -> excuse.member.equals(member) && excuse.file.equals(file) && excuse.holds());
+        return excuses.stream()
+                .anyMatch(excuse -> excuse.member.equals(member) && excuse.file.equals(file) && excuse.holds());
     }
 
     boolean mayFailToRead(Node node, String name) {
@@ -102,7 +102,8 @@ public final class AwaitedFiles {
 
     /** Whether this text of a mend is about such a file. */
     public boolean explain(Member member, String mend) {
-        return excuses.stream().anyMatch(excuse -> excuse.member.equals(member) && mend.startsWith(excuse.file.name() + " "));
+        return excuses.stream()
+                .anyMatch(excuse -> excuse.member.equals(member) && mend.startsWith(excuse.file.name() + " "));
     }
 
     /** Whether each replica that did without a file has a whole checkpoint again, or none. */

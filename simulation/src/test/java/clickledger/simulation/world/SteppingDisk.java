@@ -120,7 +120,9 @@ final class SteppingDisk {
                     boolean known = before != null && file.equals(before.get(file.name()));
                     program.scheduler()
                             .check(
-                                    known || folder(shard).has(file) || awaited().mayLack(member(shard), file),
+                                    known
+                                            || folder(shard).has(file)
+                                            || awaited().mayLack(member(shard), file),
                                     Invariant.CHECKPOINT_IS_WHOLE,
                                     () -> "a checkpoint names the absent " + file);
                 }
@@ -147,7 +149,9 @@ final class SteppingDisk {
         FileRef needed = named(shard).get(name);
         program.scheduler()
                 .check(
-                        needed == null || needed.equals(content) || (content == null && awaited().mayLack(member(shard), needed)),
+                        needed == null
+                                || needed.equals(content)
+                                || (content == null && awaited().mayLack(member(shard), needed)),
                         Invariant.CHECKPOINT_IS_WHOLE,
                         () -> name + ", which the durable checkpoint names, was "
                                 + (content == null ? "deleted" : "changed"));
