@@ -1,14 +1,14 @@
-# A drained replica fills its disk with a copy, and never goes
+# A drained replica filled its disk with a copy, and never went
 
-**Open.** The fix for [a drained witness](2027-01-07-fork-witness-drained.md) brought it. That fix stays, since the old bug lost clicks and this one loses none.
+The fix for [a drained witness](2027-01-07-fork-witness-drained.md) brought it.
 
 **Found by** the independent check of that fix, made by a model, on real nodes.
 
-**How it shows.** A node is drained while it is down. The shard changes its leader and grows by over 32 MiB. The node returns with room above `disk.reserve`, but less than that growth. It copies the leader's checkpoint,
-fills its disk, and tries again every 3 s. It is never ready. No fork is needed.
+**How it showed.** A node is drained while it is down. The shard changes its leader and grows by over 32 MiB. The node returns with room above `disk.reserve`, but less than that growth. It copied the leader's checkpoint,
+filled its disk, and tried again every 3 s. No fork was needed.
 
-**Cause.** `ReplicaKeeper.mayCopy` asks whether the disk is low now, and not whether the copy fits. Once begun, the copy must succeed before the replica may go.
+**Cause.** It asked whether the disk was low now, and not whether the copy fitted. Once begun, the copy had to succeed before the replica could go.
 
-**Why it stays.** No fix was tried. Comparing the archives without a copy would cure this and [its counterpart](2027-01-07-drained-witness-low-on-disk.md).
+**Fix.** It [compares without a copy](2027-01-07-drained-witness-low-on-disk.md), and gives up any copy that is under way.
 
-**Test.** `ForkTest.aDrainedReplicaGoesThoughItsCopyFillsTheDisk`, expected to fail. It has a fork too, as the simplest way to such a copy.
+**Tests.** `ForkTest.aDrainedReplicaGoesThoughItsCopyFillsTheDisk` and `DrainedReplicaTest.withNoForkItGoesAndStoresNothingAgain`, both seen failing. The simulated disk stayed full even once the replicas were deleted; it now has room then.

@@ -1,13 +1,20 @@
-# A drained witness that is low on disk deletes a fork's only copy
+# A drained witness that was low on disk deleted a fork's only copy
 
-**Open.**
+**Found by** the independent check of the fix for [a drained witness](2027-01-07-fork-witness-drained.md), made by a model, on real nodes. The other cases were found by reading.
 
-**Found by** the independent check of the fix for [a drained witness](2027-01-07-fork-witness-drained.md), made by a model, on real nodes.
+**How it showed.** After a fork one node alone has 200 confirmed clicks. It is drained while away, and the leader's log moves past its end. It returns below `disk.reserve`, and deletes its replica at once.
+So did one whose log had been set aside, and one that had yet to serve after a move.
 
-**How it shows.** After a fork one node alone has 200 confirmed clicks. It is drained while away, and the leader's log moves past its end. It returns below `disk.reserve`, and deletes its replica at once, with no warning.
+**Cause.** Only a copy of the leader's checkpoint could tell whether its rows were there. Where it made none, "cannot tell" was taken for "lacks nothing". Logs that were set aside were not looked at.
 
-**Cause.** Only a copy of the leader's checkpoint can tell whether its rows are there, and a node that is low on disk makes none. `ForkWatch.firstLacking` then takes "cannot tell" for "lacks nothing".
+**Fix.** `Departure` compares without a copy. It fetches into memory the few parts and segments of the leader's checkpoint that overlap its own rows, and the rescue sends what they lack from memory.
+The search can't wait for the network, so it stops at a file that it lacks and goes on from its last position. The search by halves for the first lacking entry is gone.
 
-**Why it stays.** No fix was tried. Keeping the folder would leave a full disk full after every such drain, so the archives should be compared without a copy.
+**Wrong guesses.** One position seemed enough to go on from, but a segment gives its attempts before its verdicts, and 3 of 60 schedules lost a void. Rescued rows first went to disk, which an earlier copy may have filled.
+And a member that went on hearing of new terms wrote them to a full disk, so it is frozen meanwhile.
 
-**Test.** `ForkTest.alsoIfTheDrainedWitnessIsLowOnDisk`, expected to fail.
+**Cost.** The leader takes a checkpoint for each such replica, which goes a second or two later. A crash amid the comparison stores some attempts twice, as duplicates.
+
+**What stays.** Under format version 1 nothing is compared. A disk with no byte free can't open its log, so that replica stays until it gets some room.
+
+**Tests.** `ForkTest.alsoIfTheDrainedWitnessIsLowOnDisk` and `DrainedReplicaTest.aWitnessWhoseLogIsSetAsideLosesNoClick`, both seen failing.

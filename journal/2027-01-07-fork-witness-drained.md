@@ -12,8 +12,7 @@
 
 **A bug of the fix.** A replica that copies in this way ignored letters, and so the marks in them, and as it is no voter nobody sent it those again (`ConsensusSimulationTest`, 2 of 3,000 schedules). It now takes the marks.
 
-**Cost.** One more call for each replica that leaves. A node that was drained while it was down, and missed a change of leader, copies the click and control files that it missed before it deletes them.
-It doesn't if its disk is low, since that is often why it was drained. All this needs format version 2.
+**Cost.** One more call for each replica that leaves. All this needs format version 2. The copy had bugs of its own, and [a comparison](2027-01-07-drained-witness-low-on-disk.md) has replaced it.
 
 **Test.** `ForkTest.alsoIfTheWitnessIsDrainedBeforeItReturns`.
 

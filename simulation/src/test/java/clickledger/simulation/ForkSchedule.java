@@ -132,6 +132,24 @@ final class ForkSchedule {
                 .anyMatch(mend -> mend.kind().equals("forked_history"));
     }
 
+    /** The same, with a witness whose disk is slow, so that its rescue takes longer than its start. */
+    void returnUntilReady() {
+        putBackMachine(() -> {
+            // Its rescue would wait for a move of the manual clock that was lost.
+            time.advanceTo(time.nowMs() + 1);
+            witness.crash();
+            world.network().heal();
+            witness.setDiskDelay(50);
+            witness.start();
+            awaitReady(List.of(witness));
+            witness.setDiskDelay(0);
+            inspector.check(
+                    witness.dataDisk().paths(".*/rescued/\\d+").isEmpty(),
+                    CONFIRMED_IS_KEPT,
+                    () -> "it is ready before its clicks are stored again");
+        });
+    }
+
     /** The same, but a new node has taken the witness's replicas before that returns. */
     void drainTheWitness() {
         drainTheWitness(_ -> {});
@@ -156,6 +174,7 @@ final class ForkSchedule {
                     "its replicas are gone",
                     () -> witness.dataDisk().paths("click-.*").isEmpty());
             witness.setDiskLow(false);
+            witness.dataDisk().setFull(false);
         });
     }
 

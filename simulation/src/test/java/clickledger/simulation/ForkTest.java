@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.simulation.world.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.ShardId;
@@ -57,27 +58,18 @@ class ForkTest {
 
     /** Only in some schedules does the leader's log begin too late to tell. */
     @Test
-    @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheDrainedWitnessIsLowOnDisk() {
-        for (int seed = 0; seed < 100; seed++) {
-            new ForkSchedule(seed).drainTheWitness(witness -> witness.setDiskLow(true));
-        }
+        drain(witness -> witness.setDiskLow(true));
     }
 
     @Test
-    @KnownIssue(failsWith = "it never happens that its replicas are gone")
     void aDrainedReplicaGoesThoughItsCopyFillsTheDisk() {
-        for (int seed = 0; seed < 100; seed++) {
-            new ForkSchedule(seed).drainTheWitness(witness -> {
-                witness.expectDiskErrors();
-                witness.crashWhen(step -> {
-                    if (step.matches("disk: writes click-\\d+/files/.*")) {
-                        witness.dataDisk().setFull(true);
-                    }
-                    return false;
-                });
-            });
-        }
+        drain(DrainedReplicaTest::leaveNoRoomForACopy);
+    }
+
+    @Test
+    void aWitnessThatIsReadyHasStoredItsClicksAgain() {
+        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::returnUntilReady);
     }
 
     @Test
@@ -109,6 +101,13 @@ class ForkTest {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        });
+    }
+
+    private static void drain(Consumer<Node> beforeItReturns) {
+        Runs.all(LongStream.range(0, 100).boxed().toList(), seed -> "seed " + seed, seed -> {
+            new ForkSchedule(seed).drainTheWitness(beforeItReturns);
+            return seed;
         });
     }
 

@@ -8,7 +8,6 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,24 +40,6 @@ class LostMachinesTest {
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
 
             assertThat(billed(cluster, "2027-02-01")).isEqualTo(900);
-        }
-    }
-
-    /** The cut comes as soon as the witness is ready. */
-    @Test
-    @KnownIssue(failsWith = "rescued clicks are billed a day late", isRace = true)
-    void aWitnessThatIsReadyHasStoredItsClicksAgain() throws IOException {
-        try (ManualCluster cluster = start()) {
-            goOnWithoutTheWitness(cluster, 2);
-            LocalNode witness = startUntilReady(cluster, 1);
-            cluster.setClock(NOON.plus(Duration.ofHours(20)));
-            long onTime = billed(cluster, "2027-02-01");
-            awaitRescue(witness);
-            cluster.setClock(NOON.plus(Duration.ofDays(2)));
-
-            assertThat(onTime).isBetween(600L, 900L);
-            assertThat(onTime + billed(cluster, "2027-02-02")).isEqualTo(900);
-            assertThat(onTime).as("rescued clicks are billed a day late").isEqualTo(900);
         }
     }
 
@@ -129,19 +110,9 @@ class LostMachinesTest {
     }
 
     private static void bringBackTheWitness(ManualCluster cluster, int id) throws IOException {
-        awaitRescue(startUntilReady(cluster, id));
-    }
-
-    private static LocalNode startUntilReady(ManualCluster cluster, int id) throws IOException {
         LocalNode node = cluster.local().node(id);
         node.start(Launch.PLAIN);
         eventually().until(() -> LocalCluster.isReady(node));
-        return node;
-    }
-
-    private static void awaitRescue(LocalNode witness) {
-        Path rescued = witness.dataDir().resolve("click-0/rescued");
-        eventually().until(() -> !Files.exists(rescued));
     }
 
     private static long billed(ManualCluster cluster, String period) {

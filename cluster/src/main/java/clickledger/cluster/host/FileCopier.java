@@ -71,6 +71,21 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
     /** Tries each replica in reach, {@code preferredNode} first. */
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
+        ColdProgress cold = new ColdProgress(services.machine().data(), shard);
+        return borrowFromAny(file, preferredNode).thenCompose(search -> !search.copied()
+                ? CompletableFuture.completedFuture(search)
+                : services.loop().blocking(() -> {
+                    if (ArchiveNames.segmentOf(file.name()).isPresent()) {
+                        // A checkpoint names it, so it is listed.
+                        store.keepForEver(file.name());
+                    }
+                    var _ = cold.noteArrival(file);
+                    return search;
+                }));
+    }
+
+    /** The same, for a store that is not the replica's folder. */
+    CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
         CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
         for (int node : sources().stream()
                 .sorted(Comparator.comparing(source -> source != preferredNode))
@@ -178,7 +193,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         return check.isIntact(part).thenCompose(same -> {
             FileStore holder = same ? store : new MemoryFileStore();
             CompletableFuture<?> fetched =
-                    same ? Steps.done() : new FileCopier(services, shard, holder, pace).copyFromAny(part, node);
+                    same ? Steps.done() : new FileCopier(services, shard, holder, pace).borrowFromAny(part, node);
             return fetched.thenCompose(_ -> loop.blocking(() -> CheckpointPart.namedByIfSound(holder, part)));
         });
     }
@@ -195,15 +210,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     private CompletableFuture<Search> tryCopy(int node, FileRef file, Search soFar) {
-        ColdProgress cold = new ColdProgress(services.machine().data(), shard);
         return copy(node, file)
-                .thenCompose(_ -> services.loop().blocking(() -> {
-                    if (ArchiveNames.segmentOf(file.name()).isPresent()) {
-                        // A checkpoint names it, so it is listed.
-                        store.keepForEver(file.name());
-                    }
-                    return cold.noteArrival(file);
-                }))
                 .thenApply(_ -> new Search(true, soFar.lacking(), soFar.away()))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal refusal
                         ? CompletableFuture.completedFuture(soFar.and(node, refusal.code()))

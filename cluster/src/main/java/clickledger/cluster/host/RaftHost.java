@@ -151,6 +151,11 @@ public final class RaftHost implements ReplicaHost {
                 .toList();
     }
 
+    @Override
+    public boolean isRescuing() {
+        return keepers.values().stream().anyMatch(ReplicaKeeper::isRescuing);
+    }
+
     /** The shard's member on this node, while its log is open. Only its status may be read off the node's loop. */
     public Optional<RaftMember> member(ShardId shard) {
         return Optional.ofNullable(keepers.get(shard)).map(ReplicaKeeper::member);

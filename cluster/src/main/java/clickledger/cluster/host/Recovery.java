@@ -285,9 +285,6 @@ final class Recovery {
                                 member.abandon(base);
                                 return done;
                             });
-            if (!winner.answer().lacksEntry()) {
-                return taken;
-            }
             return taken.thenApply(done -> {
                 services.mends()
                         .add(

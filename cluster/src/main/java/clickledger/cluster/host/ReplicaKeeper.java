@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import java.util.Objects;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
@@ -35,6 +36,10 @@ final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
     private static final long FIRST_PAUSE_MS = 100;
     private static final long MAX_PAUSE_MS = 3000;
+    private static final long COMPARISON_PAUSE_MS = 1000;
+
+    /** A shard that takes no writes must not keep its nodes from answering reads. */
+    private static final long RESCUE_PATIENCE_MS = 60_000;
 
     final ShardId shard;
     final ShardFolder folder;
@@ -60,11 +65,19 @@ final class ReplicaKeeper {
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
+
+    /** From the start of a run until what it has rescued is stored. */
+    private volatile boolean rescuing;
+
+    private long notServingMs;
     private CompletableFuture<Done> pause = Steps.done();
     private CompletableFuture<?> leaving = Steps.done();
 
-    /** Its last entry, once all that the leader lacks of its log is with the {@link Rescue}. */
-    private @Nullable Base rescuedThrough;
+    /** Belongs to the member. */
+    private @Nullable Departure departure;
+
+    /** Whether the next run is left out, so that its folder stays as it is for the {@link Departure}. */
+    private boolean standsDown;
 
     private boolean closed;
     private long invitedUntilMs;
@@ -132,34 +145,26 @@ final class ReplicaKeeper {
 
     /** The leader has ruled so, but it may not know yet of an invitation by another. */
     void unwanted() {
-        RaftMember member = member();
-        if (member == null || !mayGo() || !leaving.isDone()) {
+        Departure current = departure;
+        if (current == null || isInvited() || !leaving.isDone()) {
             return;
         }
-        Base newest = member.log().baseAt(member.log().lastIndex());
-        CompletableFuture<Done> kept = newest.equals(rescuedThrough)
-                ? Steps.done()
-                : forks.firstLacking(member, mayCopy())
-                        .thenCompose(first -> first > newest.index()
-                                ? Steps.done()
-                                : rescue.keep(null, member.commandsFrom(first), null));
-        leaving = kept.thenRun(() -> {
-            rescuedThrough = newest;
-            if (mayGo() && member.equals(member())) {
+        leaving = current.examine().thenRun(() -> {
+            if (isInvited() || !current.equals(departure)) {
+                return;
+            }
+            if (current.isSettled() && rescue.isIdle()) {
                 end(new Ending.Removed());
+            } else if (current.needsComparison()) {
+                standsDown = true;
+                endRun(new Ending.Behind());
             }
         });
         Futures.mayBeRefused(leaving);
     }
 
-    /** A node is often drained because its disk is full. */
-    private boolean mayCopy() {
-        ReplicaRun current = run;
-        return shard.kind() != ShardId.Kind.LEDGER && !inTransit && (current == null || !current.lacksRoom());
-    }
-
-    private boolean mayGo() {
-        return loop.elapsedMs() >= invitedUntilMs && rescue.isIdle() && recovery.fork == null;
+    private boolean isInvited() {
+        return loop.elapsedMs() < invitedUntilMs;
     }
 
     void close() {
@@ -173,6 +178,27 @@ final class ReplicaKeeper {
             current.check(run);
             rescue.check(current.member.log());
             forks.check(current.member);
+            checkRescuing(current.member);
+        }
+    }
+
+    /** For any thread. */
+    boolean isRescuing() {
+        return rescuing && !inTransit;
+    }
+
+    /** Until a leader has found an entry that they share, a replica may seem to have caught up by a history that has lost. */
+    private void checkRescuing(RaftMember member) {
+        ReplicaRun current = run;
+        if (current == null || !current.isServing()) {
+            notServingMs = loop.elapsedMs();
+            return;
+        }
+        boolean follows = current.isLeading() || member.acknowledgedIndex() >= 0;
+        boolean isStuck = loop.elapsedMs() - Math.max(notServingMs, rescue.lastStoredMs()) >= RESCUE_PATIENCE_MS;
+        if (rescuing && (isStuck || (follows && !rescue.isDue()))) {
+            rescuing = false;
+            services.peers().announce();
         }
     }
 
@@ -231,7 +257,7 @@ final class ReplicaKeeper {
     private CompletableFuture<Done> runAndRest() {
         long startMs = loop.elapsedMs();
         return openMember()
-                .thenCompose(this::runOnce)
+                .thenCompose(member -> standsDown ? compareOnce(member) : runOnce(member))
                 .exceptionally(Ending.Failed::new)
                 .thenCompose(ending -> {
                     if (ending instanceof Ending.Disowned wrong) {
@@ -247,6 +273,7 @@ final class ReplicaKeeper {
                                 .thenCompose(_ -> rest(member.failure().join(), startMs));
                     }
                     return switch (ending) {
+                        case Ending.Failed _ when standsDown -> Steps.done();
                         case Ending.Failed(Throwable cause) -> rest(cause, startMs);
                         case Ending.Disowned _ -> pause(startMs);
                         default -> Steps.done();
@@ -290,6 +317,7 @@ final class ReplicaKeeper {
                             dropped -> rescue.keep(null, dropped, null));
                     Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
                     member.restore(checkpointBase());
+                    departure = new Departure(services, member, folder, rescue);
                     watch = new MemberWatch(services, this, member, spread);
                     return member;
                 });
@@ -303,12 +331,28 @@ final class ReplicaKeeper {
     private CompletableFuture<Done> closeMember() {
         RaftMember member = member();
         watch = null;
+        departure = null;
         recovery.fork = null;
         return member == null ? Steps.done() : member.close();
     }
 
+    /** The replica runs again after the pause, unless the leader has ruled against it once more by then. */
+    private CompletableFuture<Ending> compareOnce(RaftMember member) {
+        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone() || isInvited();
+        // A new term would need room in its log.
+        member.setFrozen(true);
+        return Objects.requireNonNull(departure).compare(services.catchUpPace().until(cancelled)).thenCompose(_ -> {
+            standsDown = false;
+            pause = cancelled.getAsBoolean() ? Steps.done() : loop.after(COMPARISON_PAUSE_MS);
+            return pause.thenApply(_ -> {
+                member.setFrozen(recovery.fork != null);
+                return new Ending.Behind();
+            });
+        });
+    }
+
     private CompletableFuture<Ending> runOnce(RaftMember member) {
-        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone();
+        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone() || standsDown;
         return loop.blocking(factory::get)
                 .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
                     CompletableFuture<Ending> ending = recovery.prepare(
@@ -344,6 +388,8 @@ final class ReplicaKeeper {
                                 .map(lost -> lost.file().name())
                                 .toList());
         current.setUnchecked(!current.recovered.unseen().isEmpty());
+        rescuing = !inTransit && shard.kind() != ShardId.Kind.LEDGER;
+        notServingMs = loop.elapsedMs();
         run = current;
         current.start(replicas);
         return Steps.andFinally(loop.adopt(current.ending), () -> {
@@ -390,7 +436,7 @@ final class ReplicaKeeper {
     /** Only the next start would come back to it otherwise. A new invitation must not wait for it. */
     private CompletableFuture<Done> deleteUntilDone() {
         return delete().exceptionallyCompose(failure -> {
-            if (closed || loop.elapsedMs() < invitedUntilMs) {
+            if (closed || isInvited()) {
                 return CompletableFuture.failedFuture(failure);
             }
             LOG.warn(

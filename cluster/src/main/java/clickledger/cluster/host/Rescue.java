@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import java.util.ArrayList;
+import java.util.Deque;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
@@ -42,6 +44,7 @@ final class Rescue {
     private static final long FIRST_TIMEOUT_MS = 5000;
     private static final long LONGEST_TIMEOUT_MS = 600_000;
     private static final long PAUSE_MS = 1000;
+    private static final int LOTS_IN_MEMORY = 16;
 
     private record Kept(byte[] request, long notBeforeMs, boolean committed) {}
 
@@ -50,10 +53,13 @@ final class Rescue {
     private final Supplier<Replica.Factory> factory;
     private final Disk disk;
     private final String folder;
+    private final Deque<Kept> inMemory = new ArrayDeque<>();
     private CompletableFuture<?> lastTurn = Steps.done();
     private boolean mayHoldLots = true;
     private boolean offering;
     private boolean closed;
+    private boolean awaitsTime;
+    private long lastStoredMs = Long.MIN_VALUE;
 
     private RescueReport report = new RescueReport();
 
@@ -81,8 +87,43 @@ final class Rescue {
         });
     }
 
+    /**
+     * The same for a replica that drops nothing before this {@link #isIdle is idle}, and may have no room. It keeps a few lots in
+     * memory, also if it fails, and says whether they were the last.
+     */
+    CompletableFuture<Boolean> keepSome(
+            Salvage.@Nullable State own, List<LogPayload> entries, Salvage.State next, Salvage.Progress progress) {
+        boolean missesAreNoted = version1Index < 0;
+        List<Kept> found = new ArrayList<>();
+        Refusal enough = new Refusal(Refusal.Code.OVERLOADED, "enough lots are in memory");
+        Salvage.Progress.Positions[] atLastLot = {progress.positions()};
+        return inTurn(() -> {
+                    factory.get().salvage().find(own, load(entries), next, lot -> {
+                        if (found.size() >= LOTS_IN_MEMORY && !progress.positions().equals(atLastLot[0])) {
+                            throw enough;
+                        }
+                        atLastLot[0] = progress.positions();
+                        found.add(toKeep(lot, missesAreNoted));
+                    }, progress);
+                    return true;
+                })
+                .whenComplete((_, _) -> mayHoldLots |= inMemory.addAll(found))
+                .exceptionallyCompose(failure -> enough.equals(Refusal.unwrap(failure))
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     boolean isIdle() {
         return !mayHoldLots && !offering;
+    }
+
+    /** Whether it has rows that the shard could take now. */
+    boolean isDue() {
+        return !isIdle() && !awaitsTime;
+    }
+
+    long lastStoredMs() {
+        return lastStoredMs;
     }
 
     void check(Log log) {
@@ -95,7 +136,10 @@ final class Rescue {
         mayHoldLots = false;
         offering = true;
         Futures.whenDone(
-                inTurn(this::names).thenCompose(names -> Steps.drain(new ArrayDeque<>(names), this::offer)),
+                inTurn(this::names).thenCompose(names -> Steps.drain(new ArrayDeque<>(names), this::offer))
+                        .thenCompose(_ -> Steps.repeat(
+                                () -> !inMemory.isEmpty() && !closed,
+                                () -> store(inMemory.getFirst()).thenRun(inMemory::removeFirst))),
                 (_, failure) -> {
                     if (failure == null) {
                         offering = false;
@@ -130,13 +174,8 @@ final class Rescue {
         List<String> names = names();
         long first = names.isEmpty() ? 0 : Long.parseLong(names.getLast()) + 1;
         long[] number = {first};
-        Iterator<byte[]> loaded = entries.stream().map(Rescue::load).iterator();
-        factory.get().salvage().find(own, loaded, next, lot -> {
-            // Format version 1 keeps no trace of a retraction that missed a void, so these may have been overtaken.
-            Request<?> request = lot.request() instanceof RescuedVerdicts some && !some.committed() && !missesAreNoted
-                    ? some.only(_ -> false)
-                    : lot.request();
-            Kept kept = new Kept(Wire.encode(request), lot.notBeforeMs(), lot.committed());
+        factory.get().salvage().find(own, load(entries), next, lot -> {
+            Kept kept = toKeep(lot, missesAreNoted);
             try {
                 SmallFile.write(disk, String.format(Locale.ROOT, "%s/%010d", folder, number[0]++), FORMAT, kept);
             } catch (IOException e) {
@@ -144,6 +183,18 @@ final class Rescue {
             }
         });
         return number[0] > 0;
+    }
+
+    private static Kept toKeep(Salvage.Lot lot, boolean missesAreNoted) {
+        // Format version 1 keeps no trace of a retraction that missed a void, so these may have been overtaken.
+        Request<?> request = lot.request() instanceof RescuedVerdicts some && !some.committed() && !missesAreNoted
+                ? some.only(_ -> false)
+                : lot.request();
+        return new Kept(Wire.encode(request), lot.notBeforeMs(), lot.committed());
+    }
+
+    private static Iterator<byte[]> load(List<LogPayload> entries) {
+        return entries.stream().map(Rescue::load).iterator();
     }
 
     private static byte[] load(LogPayload payload) {
@@ -175,12 +226,17 @@ final class Rescue {
     }
 
     private CompletableFuture<?> store(Kept kept) {
+        return send(kept).thenRun(() -> lastStoredMs = services.loop().elapsedMs());
+    }
+
+    private CompletableFuture<?> send(Kept kept) {
         Request<?> request = Wire.decode(kept.request(), Request.class);
         return switch (request) {
             case RescuedAttempts lot ->
                 ask(shard, new ReadClickStatus())
                         .thenCompose(status -> {
-                            if (status.stampMs() < kept.notBeforeMs()) {
+                            awaitsTime = status.stampMs() < kept.notBeforeMs();
+ if (awaitsTime) {
                                 throw new Refusal(
                                         Refusal.Code.UNAVAILABLE, "the shard's time has yet to reach these clicks");
                             }

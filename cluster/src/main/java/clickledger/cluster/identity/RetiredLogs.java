@@ -1,5 +1,7 @@
 package clickledger.cluster.identity;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
@@ -17,6 +19,19 @@ public record RetiredLogs(Disk data, ShardId shard) {
             commands.addAll(new LogFolder(data, path(number)).commandsBeyond(lastIndex, lastTerm));
         }
         return commands;
+    }
+
+    /** The commands that can be read in each, by its number. */
+    public SortedMap<Integer, List<LogPayload>> commands() throws IOException {
+        SortedMap<Integer, List<LogPayload>> commands = new TreeMap<>();
+        for (int number : numbers()) {
+            commands.put(number, new LogFolder(data, path(number)).commandsBeyond(-1, -1));
+        }
+        return commands;
+    }
+
+    public boolean isEmpty() throws IOException {
+        return numbers().isEmpty();
     }
 
     String folder() {

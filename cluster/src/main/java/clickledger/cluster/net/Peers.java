@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +49,7 @@ public final class Peers {
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean announcing = new AtomicBoolean();
-    private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
+    private volatile @Nullable ReplicaHost host;
     private volatile Map<ShardId, Integer> leaders = Map.of();
     private volatile Map<ShardId, Long> leaderTerms = Map.of();
     private volatile Set<ShardId> cutOffFrom = Set.of();
@@ -99,8 +98,8 @@ public final class Peers {
     }
 
     /** Names the source of this node's replica reports. Until then the node is catching up. */
-    public void report(Supplier<List<ReplicaReport>> reports) {
-        ownReports = reports;
+    public void report(ReplicaHost replicas) {
+        host = replicas;
         announce();
     }
 
@@ -248,9 +247,9 @@ public final class Peers {
 
     /** Numbered under the lock, so that a higher sequence never carries older reports. */
     private synchronized Heartbeat ownHeartbeat() {
-        List<ReplicaReport> reports = ownReports.get();
-        return new Heartbeat(
-                bootId, ++sequence, clock.reading(), reports != null, reports == null ? List.of() : reports);
+        ReplicaHost own = host;
+        List<ReplicaReport> reports = own == null ? List.of() : own.reports();
+        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null && !own.isRescuing(), reports);
     }
 
     private void note(int node, Heartbeat heartbeat) {

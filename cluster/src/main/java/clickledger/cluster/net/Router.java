@@ -64,7 +64,7 @@ public final class Router implements Shards {
     /** Starts to hand requests to this node's replicas, and to tell the other nodes about them. */
     public void attach(ReplicaHost replicas) {
         host = replicas;
-        peers.report(replicas::reports);
+        peers.report(replicas);
     }
 
     @Override

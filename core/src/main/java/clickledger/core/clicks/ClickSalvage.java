@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import java.util.HashMap;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -44,12 +45,21 @@ final class ClickSalvage {
     private final long[] attemptStampsMs = new long[LOT_ROWS];
     private final List<RescuedVerdicts.Row> verdicts = new ArrayList<>();
 
-    /** The next archive's segments that this replica's lacks, by first position. */
+    private final Salvage.Progress progress;
+    private final Salvage.Progress.Positions from;
+
+    /** The next archive's listed segments, and those of the days that have been read, by first position. */
     private final TreeMap<Long, ArchivedSegment> nextSegments = new TreeMap<>();
+
+    private final Map<ArchiveState.Day, List<ArchivedSegment>> nextDays = new HashMap<>();
 
     /** A hash of each row of one of those, from {@link #hashesFrom} on. */
     private int[] hashes = new int[0];
 
+    /** Past the last of each that it has looked at. A segment's attempts come in order, and so do its verdicts, but not the two together. */
+    private long attemptsEnd = Long.MIN_VALUE;
+
+    private long verdictsEnd = Long.MIN_VALUE;
     private int verdictBytes;
     private long hashesFrom;
     private boolean committed;
@@ -57,29 +67,30 @@ final class ClickSalvage {
     /** Rows may then seem to be lacking that are not. */
     private boolean metDamage;
 
-    private ClickSalvage(ArchiveFormat format, Salvage.@Nullable State next, Consumer<Salvage.Lot> keep) {
+    private ClickSalvage(ArchiveFormat format, Salvage.@Nullable State next, Consumer<Salvage.Lot> keep, Salvage.Progress progress) {
+        this.progress = progress;
+        from = progress.positions();
         this.format = format;
         this.next = next;
         this.keep = keep;
         nextArchive = next == null ? ArchiveState.EMPTY : archiveOf(next);
+        note(nextArchive.listed());
     }
 
     static Salvage of(ArchiveFormat format) {
-        return (own, entries, next, keep) -> new ClickSalvage(format, next, keep).run(own, entries);
+        return (own, entries, next, keep, progress) -> new ClickSalvage(format, next, keep, progress).run(own, entries);
     }
 
     private void run(Salvage.@Nullable State own, Iterator<byte[]> entries) {
         ArchiveState ownArchive = own == null ? ArchiveState.EMPTY : archiveOf(own);
-        if (next != null) {
-            segments(next, nextArchive, ownArchive)
-                    .forEach(segment -> nextSegments.put(segment.firstPosition(), segment));
-        }
         committed = true;
         if (own != null) {
             for (ArchivedSegment segment : segments(own, ownArchive, nextArchive)) {
-                ArchivedSegment other = nextSegments.get(segment.firstPosition());
-                if (other == null || !other.files().equals(segment.files())) {
+                if (segment.endPosition() > Math.min(from.attempts(), from.verdicts()) && !isInNextArchive(segment)) {
                     scan(own, segment, this::add);
+                    attemptsEnd = segment.endPosition();
+                    verdictsEnd = segment.endPosition();
+                    flush();
                 }
             }
         }
@@ -121,7 +132,11 @@ final class ClickSalvage {
     }
 
     private void add(long position, long stampMs, Object row) {
-        if (isInNextArchive(position, row)) {
+        boolean isAttempt = row instanceof Attempt;
+        boolean lacks = position >= (isAttempt ? from.attempts() : from.verdicts()) && !isInNextArchive(position, row);
+        attemptsEnd = isAttempt ? position + 1 : attemptsEnd;
+        verdictsEnd = isAttempt ? verdictsEnd : position + 1;
+        if (!lacks) {
             return;
         }
         if (row instanceof Attempt attempt) {
@@ -153,22 +168,54 @@ final class ClickSalvage {
         attempts.clear();
         verdicts.clear();
         verdictBytes = 0;
+        progress.reach(attemptsEnd, verdictsEnd);
+    }
+
+    private boolean isInNextArchive(ArchivedSegment segment) {
+        ArchivedSegment other = nextSegmentAt(segment.firstPosition());
+        return other != null && other.firstPosition() == segment.firstPosition() && other.files().equals(segment.files());
     }
 
     private boolean isInNextArchive(long position, Object row) {
         if (position < hashesFrom || position >= hashesFrom + hashes.length) {
-            Map.Entry<Long, ArchivedSegment> holder = nextSegments.floorEntry(position);
-            if (holder == null || position >= holder.getValue().endPosition()) {
+            ArchivedSegment holder = nextSegmentAt(position);
+            if (holder == null) {
                 return false;
             }
-            hashesFrom = holder.getKey();
-            hashes = new int[Math.toIntExact(holder.getValue().endPosition() - hashesFrom)];
-            scan(
-                    Objects.requireNonNull(next),
-                    holder.getValue(),
-                    (at, _, other) -> hashes[(int) (at - hashesFrom)] = hash(other));
+            // A search that goes on from here needs no earlier file of the next archive.
+            flush();
+            hashesFrom = holder.firstPosition();
+            hashes = new int[Math.toIntExact(holder.endPosition() - hashesFrom)];
+            scan(Objects.requireNonNull(next), holder, (at, _, other) -> hashes[(int) (at - hashesFrom)] = hash(other));
         }
         return hashes[(int) (position - hashesFrom)] == hash(row);
+    }
+
+    /** It reads a few days' parts, however many there are. */
+    private @Nullable ArchivedSegment nextSegmentAt(long position) {
+        List<ArchivedSegment> listed = nextArchive.listed();
+        List<ArchiveState.Day> days = listed.isEmpty() || position < listed.getFirst().firstPosition() ? nextArchive.days() : List.of();
+        while (!days.isEmpty()) {
+            int middle = days.size() / 2;
+            List<ArchiveState.Day> before = days.subList(0, middle);
+            List<ArchiveState.Day> after = days.subList(middle + 1, days.size());
+            List<ArchivedSegment> segments =
+                    nextDays.computeIfAbsent(days.get(middle), day -> note(read(Objects.requireNonNull(next), day)));
+            if (segments.isEmpty()) {
+                days = Stream.concat(before.stream(), after.stream()).toList();
+            } else if (position < segments.getFirst().firstPosition()) {
+                days = before;
+            } else {
+                days = position < segments.getLast().endPosition() ? List.of() : after;
+            }
+        }
+        Map.Entry<Long, ArchivedSegment> holder = nextSegments.floorEntry(position);
+        return holder == null || position >= holder.getValue().endPosition() ? null : holder.getValue();
+    }
+
+    private List<ArchivedSegment> note(List<ArchivedSegment> segments) {
+        segments.forEach(segment -> nextSegments.put(segment.firstPosition(), segment));
+        return segments;
     }
 
     /** Never zero. */
@@ -182,6 +229,8 @@ final class ClickSalvage {
 
     private void scan(Salvage.State state, ArchivedSegment segment, Rows rows) {
         try {
+            // The archive's reader would take any failure of the store for damage.
+            segment.files().forEach(file -> state.files().read(file.ref().name(), 0, new byte[1], 0, 1));
             format.open(state.files(), segment).scan(new RawSegment.Visitor() {
                 @Override
                 public void attempt(long position, long stampMs, AttemptRows row) {
