@@ -10,7 +10,6 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -65,11 +64,10 @@ class BackupContinuityTest {
         clickAnHourLater();
         outgrowTheSnapshotsLogs();
 
-        assertRefused(second, "nothing from before the snapshot");
+        assertRefused(second, "has other rows in place of");
     }
 
     @Test
-    @KnownIssue(failsWith = "Expecting code to raise a throwable")
     void alsoOnceItsOwnFirstDayIsClosed() throws IOException {
         first.work(20, 0);
         backUp(first, 1);
@@ -81,6 +79,18 @@ class BackupContinuityTest {
         second.work(20, 0);
 
         assertRefused(second, "doesn't continue");
+    }
+
+    @Test
+    void theSameClusterIsTakenOnceTheSnapshotsDayIsClosed() throws IOException {
+        first.work(20, 0);
+        backUp(first, 1);
+        seal(first);
+        first.work(20, 0);
+
+        backUp(first, 1);
+
+        assertThat(folder.snapshots()).containsExactly("000002");
     }
 
     @Test

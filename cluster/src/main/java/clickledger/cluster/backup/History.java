@@ -1,5 +1,9 @@
 package clickledger.cluster.backup;
 
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.io.FileRef;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.ClickProgress;
 import clickledger.core.control.ControlSnapshot;
@@ -24,17 +28,43 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
     /** Its hash covers all the seals before it. */
     record LastSeal(int period, String hash) {}
 
-    /** So many attempts and verdicts, none of them stamped later than this. */
-    record Stored(long rows, long stampMs) {
-        Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint) {
+    /**
+     * So many attempts and verdicts. No other history has the files in which they end.
+     *
+     * @param lastFiles those of the last segment, or the part of the last day if that holds it
+     */
+    record Stored(long rows, long lastSegment, List<FileRef> lastFiles) {
+        static Stored of(Checkpoint checkpoint) {
+            ClickProgress click = ClickProgress.of(checkpoint);
+            ArchiveState archive = click.archive();
+            if (!archive.listed().isEmpty()) {
+                ArchivedSegment last = archive.listed().getLast();
+                return new Stored(click.rows(), last.number(), last.files().stream().map(ArchiveFile::ref).toList());
+            }
+            return archive.days().isEmpty()
+                    ? new Stored(click.rows(), -1, List.of())
+                    : new Stored(click.rows(), archive.days().getLast().endSegment() - 1, List.of(archive.days().getLast().part()));
+        }
+
+        Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint, Parts parts) {
             ClickProgress now = ClickProgress.of(checkpoint);
             if (now.rows() < rows) {
                 return Optional.of(shard + " has only stored " + now.rows() + " attempts and verdicts of " + rows);
             }
-            return rows > 0 && now.firstRowMs().orElse(stampMs) > stampMs
-                    ? Optional.of(shard + " has stored nothing from before the snapshot")
-                    : Optional.empty();
+            boolean has = checkpoint.files().containsAll(lastFiles)
+                    || now.archive().days().stream()
+                            .filter(day -> day.endSegment() > lastSegment)
+                            .limit(1)
+                            .anyMatch(day -> parts.namedBy(shard, day.part()).containsAll(lastFiles));
+            return has
+                    ? Optional.empty()
+                    : Optional.of(shard + " has other rows in place of " + lastFiles.getFirst().name());
         }
+    }
+
+    /** Reads the cluster's parts. */
+    interface Parts {
+        List<FileRef> namedBy(ShardId shard, FileRef part);
     }
 
     static History of(Snapshot snapshot) {
@@ -45,18 +75,17 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
                         .orElse(null),
                 snapshot.checkpoints().stream().map(Checkpoint::index).toList(),
                 snapshot.spec().shards(ShardId.Kind.CLICK).stream()
-                        .map(shard -> ClickProgress.of(snapshot.of(shard)))
-                        .map(click -> new Stored(click.rows(), click.stampMs()))
+                        .map(shard -> Stored.of(snapshot.of(shard)))
                         .toList());
     }
 
     /** What a cluster with this id lacks of it. Only a leader's word counts against it, since a replica may lag. */
-    Optional<String> lackedBy(BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint) {
+    Optional<String> lackedBy(BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
         if (seal != null && !source.sealHash(seal.period()).equals(Optional.of(seal.hash()))) {
             return Optional.of("it lacks the seal " + seal.hash() + " of " + BillingCalendar.name(seal.period()));
         }
         return first(source.forEach(shards, shard -> shortfall(source, shard, indexes.get(shards.indexOf(shard)))))
-                .or(() -> first(source.forEach(shards, shard -> missingRows(source, shard, takeCheckpoint))));
+                .or(() -> first(source.forEach(shards, shard -> missingRows(source, shard, takeCheckpoint, parts))));
     }
 
     private static Optional<String> first(List<Optional<String>> lacks) {
@@ -64,7 +93,7 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
     }
 
     private Optional<String> missingRows(
-            BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint) {
+            BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
         if (shard.kind() != ShardId.Kind.CLICK) {
             return Optional.empty();
         }
@@ -72,8 +101,8 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
         boolean shown = wanted.rows() == 0
                 || source.nodes(shard).stream()
                         .flatMap(node -> source.checkpoint(shard, node).stream())
-                        .anyMatch(own -> wanted.lackedBy(shard, own).isEmpty());
-        return shown ? Optional.empty() : wanted.lackedBy(shard, takeCheckpoint.apply(shard));
+                        .anyMatch(own -> wanted.lackedBy(shard, own, parts).isEmpty());
+        return shown ? Optional.empty() : wanted.lackedBy(shard, takeCheckpoint.apply(shard), parts);
     }
 
     private static Optional<String> shortfall(BackupSource source, ShardId shard, long index) {

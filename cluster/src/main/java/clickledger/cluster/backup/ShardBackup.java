@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import java.io.ByteArrayOutputStream;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -78,6 +79,34 @@ final class ShardBackup {
         return Optional.ofNullable(problem);
     }
 
+    /** The files that a part names. It adds nothing to the folder, which may be another history's. */
+    List<FileRef> peek(FileRef part) {
+        try {
+            return files.namedBy(part);
+        } catch (IOException | DamagedFileException _) {
+            return peekAtReplicas(part);
+        }
+    }
+
+    private List<FileRef> peekAtReplicas(FileRef part) {
+        String reason = "none is up";
+        for (int node : nodes()) {
+            try {
+                ByteArrayOutputStream content = new ByteArrayOutputStream();
+                download(node, part, content);
+                return CheckpointPart.namedIn(part.name(), content.toByteArray());
+            } catch (IOException | DamagedFileException e) {
+                failuresByNode.merge(node, 1, Integer::sum);
+                reason = String.valueOf(e.getMessage());
+            }
+        }
+        throw new UncheckedIOException(new IOException(givenByNone(part, reason)));
+    }
+
+    private String givenByNone(FileRef file, String reason) {
+        return "no replica of " + files.shard() + " gives " + file.name() + ": " + reason;
+    }
+
     /** Those that have failed least come first, since each try at a sick one costs a timeout. */
     List<Integer> nodes() {
         return source.nodes(files.shard()).stream()
@@ -122,7 +151,7 @@ final class ShardBackup {
             }
         }
         if (problem == null) {
-            problem = "no replica of " + files.shard() + " gives " + file.name() + ": " + reason;
+            problem = givenByNone(file, reason);
         }
         return false;
     }

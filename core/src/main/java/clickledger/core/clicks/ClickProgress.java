@@ -1,9 +1,8 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.replica.Checkpoint;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * How far a click shard's checkpoint has got.
@@ -12,9 +11,8 @@ import java.util.OptionalLong;
  * @param batches the last batch that it has closed
  * @param dropped for each ledger shard, the last batch that it can no longer deliver
  * @param rows how many attempts and verdicts it has stored
- * @param firstRowMs the stamp of the first of them, if its segment is listed and in no closed day
  */
-public record ClickProgress(long stampMs, long batches, List<Long> dropped, long rows, OptionalLong firstRowMs) {
+public record ClickProgress(long stampMs, long batches, List<Long> dropped, long rows, ArchiveState archive) {
     public static ClickProgress of(Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         return new ClickProgress(
@@ -23,9 +21,6 @@ public record ClickProgress(long stampMs, long batches, List<Long> dropped, long
                 saved.outbox().delivered(),
                 saved.machine().counters().attempts()
                         + saved.machine().counters().verdicts(),
-                saved.archive().listed().stream()
-                        .filter(segment -> segment.number() == 0)
-                        .mapToLong(ArchivedSegment::firstStampMs)
-                        .findFirst());
+                saved.archive());
     }
 }
