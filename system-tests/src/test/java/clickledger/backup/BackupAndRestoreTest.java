@@ -388,12 +388,7 @@ class BackupAndRestoreTest {
         List.of(first, second).forEach(BackupAndRestoreTest::emptyDataFolder);
         try (Node _ = Node.start(first, Node.Environment.REAL);
                 Node _ = Node.start(second, Node.Environment.REAL)) {
-            eventually()
-                    .until(() -> FirstDisks.read(new LocalDisk(first.configDir()))
-                                    .orElseThrow()
-                                    .disks()
-                                    .size()
-                            == 2);
+            assertThat(FirstDisks.read(new LocalDisk(first.configDir())).orElseThrow().disks()).hasSize(1);
         }
 
         emptyDataFolder(first);

@@ -5,13 +5,11 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.Format;
 import clickledger.raft.MemberId;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * The first disk that a node has heard of from each founder. It is kept beside the configuration.
+ * Each founder's first disk, or only the node's own until it knows them all. It is kept beside the configuration.
  *
  * @param disks by node. A founder's incarnation is its first disk's id.
  * @param agreed whether all founders are known to have recorded this list. No other disk ever founds then.
@@ -31,17 +29,5 @@ public record FirstDisks(List<MemberId> disks, boolean agreed) {
 
     public Optional<MemberId> of(int node) {
         return disks.stream().filter(disk -> disk.node() == node).findFirst();
-    }
-
-    /** Unchanged if it knows a disk of that node already. */
-    FirstDisks with(MemberId disk) {
-        if (agreed || of(disk.node()).isPresent()) {
-            return this;
-        }
-        return new FirstDisks(
-                Stream.concat(disks.stream(), Stream.of(disk))
-                        .sorted(Comparator.comparingInt(MemberId::node))
-                        .toList(),
-                false);
     }
 }

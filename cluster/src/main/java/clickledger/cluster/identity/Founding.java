@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import java.util.TreeMap;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
@@ -21,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out which disks found the cluster. An empty disk could be a new cluster's or a replacement, so each node records the
- * first disk that it hears of from every founder, for good. Those disks found only if all founders have recorded the same. All
- * but the constructor runs on the loop.
+ * Finds out which disks found the cluster. An empty disk could be a new cluster's or a replacement, so each founder records one whole
+ * list of disks, for good. Those found only if all founders have recorded the same. The first founder draws it up once all the
+ * others answer it together, so that a disk which is lost before then is in no list. All but the constructor runs on the loop.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -48,7 +49,7 @@ final class Founding {
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
     private boolean closed;
 
-    /** It is answered once the answer is durable. */
+    /** It is answered once the answer is durable. Only a node of format version 1 records the caller's disk. */
     @Format("disks.introduce")
     record Introduce(List<MemberId> ownFirstDisk) implements Request<FirstDisks> {}
 
@@ -88,7 +89,7 @@ final class Founding {
     void serve() {
         transport.serve(
                 Introduce.class,
-                (_, introduce) -> CompletableFuture.completedFuture(introduce).thenComposeAsync(this::answer, loop));
+                (_, introduce) -> CompletableFuture.completedFuture(introduce).thenComposeAsync(_ -> save(), loop));
     }
 
     void start() {
@@ -98,10 +99,12 @@ final class Founding {
         review();
         if (!stored.agreed()) {
             Introduce introduce = new Introduce(known.of(disk.node()).stream().toList());
+            Map<Integer, MemberId> round = new TreeMap<>();
+            known.of(disk.node()).ifPresent(own -> round.put(disk.node(), own));
             for (Member member : directory.members()) {
                 if (member.id() != disk.node()) {
                     Futures.mayBeRefused(loop.adopt(transport.call(member.id(), introduce, TIMEOUT_MS))
-                            .thenAccept(answer -> heard(member.id(), answer)));
+                            .thenAccept(answer -> heard(member.id(), answer, round)));
                 }
             }
             loop.schedule(outcome.isDone() ? IDLE_MS : URGENT_MS, this::start);
@@ -114,16 +117,16 @@ final class Founding {
         return saving;
     }
 
-    private CompletableFuture<FirstDisks> answer(Introduce introduce) {
-        introduce.ownFirstDisk().forEach(this::record);
-        return save();
-    }
-
-    private void heard(int node, FirstDisks answer) {
-        if (answer.agreed() && !known.agreed()) {
-            known = answer;
+    /** @param round the first disks that the founders have named as theirs, when asked together with this node */
+    private void heard(int node, FirstDisks answer, Map<Integer, MemberId> round) {
+        if (founders.contains(node)) {
+            answer.of(node).ifPresent(first -> round.put(node, first));
         }
-        answer.of(node).ifPresent(this::record);
+        if (answer.agreed() ? !known.agreed() : isWhole(answer) && !isWhole(known)) {
+            known = answer;
+        } else if (!isWhole(known) && round.size() == founders.size() && disk.node() == founders.getFirst()) {
+            known = new FirstDisks(List.copyOf(round.values()), false);
+        }
         if (!answer.equals(answers.put(node, answer)) && !known.agreed() && contradicts(answer)) {
             LOG.warn(
                     "node {} knows the first disks {}, and this node {}. If the cluster has never served, create it anew",
@@ -135,14 +138,11 @@ final class Founding {
     }
 
     private boolean contradicts(FirstDisks answer) {
-        return answer.disks().stream()
-                .anyMatch(first -> !known.of(first.node()).orElse(first).equals(first));
+        return isWhole(answer) && !answer.disks().equals(known.disks());
     }
 
-    private void record(MemberId firstDisk) {
-        if (founders.contains(firstDisk.node())) {
-            known = known.with(firstDisk);
-        }
+    private boolean isWhole(FirstDisks list) {
+        return list.agreed() || list.disks().size() == founders.size();
     }
 
     private void review() {
@@ -152,11 +152,11 @@ final class Founding {
                                 node == disk.node() ? isKnownAsFirst(known) : known.equals(answers.get(node)))) {
             known = new FirstDisks(known.disks(), true);
         }
-        // A node that says nothing of this one is no founder, and has merely not recorded it.
+        // A list that is not whole may yet be replaced.
         if (!isKnownAsFirst(known)
                 || (!known.agreed()
                         && answers.values().stream()
-                                .anyMatch(answer -> answer.of(disk.node()).isPresent() && !isKnownAsFirst(answer)))) {
+                                .anyMatch(answer -> isWhole(answer) && !isKnownAsFirst(answer)))) {
             outcome.complete(Optional.empty());
         }
         Futures.whenDone(save(), (durable, failure) -> {

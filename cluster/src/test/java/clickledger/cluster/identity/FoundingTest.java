@@ -1,12 +1,13 @@
 package clickledger.cluster.identity;
 
+import java.io.IOException;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,27 +57,25 @@ class FoundingTest {
         assertThat(b.start().open().stored.base()).isEqualTo(Base.EMPTY);
     }
 
-    /** Each of A and B hears first of another machine of C. */
+    /** Format version 1 let each of A and B record another machine of C. */
     @Test
-    void nodesThatRecordedDifferentFirstDisksFoundNothing() {
-        a.start();
-        c.start();
+    void nodesThatRecordedDifferentFirstDisksFoundNothing() throws IOException {
+        rig.isolate(a);
+        rig.nodes.forEach(Node::start);
         rig.runFor(500);
-        c.data.empty();
-        c.config.empty();
-        a.kill();
-        c.start();
-        b.start();
-        rig.runFor(500);
+        List<MemberId> own = rig.nodes.stream().map(node -> node.identity.firstDisks().disks().getFirst()).toList();
+        rig.nodes.forEach(Node::kill);
+        new FirstDisks(List.of(own.get(0), own.get(1), new MemberId(3, 77)), false).write(a.config);
+        new FirstDisks(own, false).write(b.config);
+        rig.heal();
 
-        a.start();
+        rig.nodes.forEach(Node::start);
         rig.runFor(10_000);
 
         assertThat(rig.nodes).allMatch(node -> node.data.paths(".*/log/.*").isEmpty());
     }
 
     @Test
-    @KnownIssue(failsWith = "the nodes that have founded the shard")
     void aClusterIsFoundedThoughAFounderLostItsFoldersBeforeTheAgreement() {
         a.start();
         c.start();
@@ -86,13 +85,30 @@ class FoundingTest {
 
         c.start();
         b.start();
-        rig.runFor(60_000);
 
-        assertThat(rig.nodes)
-                .filteredOn(node -> node.identity.shards().isDone()
-                        && !node.identity.shards().join().isEmpty())
-                .as("the nodes that have founded the shard")
-                .hasSizeGreaterThanOrEqualTo(2);
+        assertAllFounded(rig);
+    }
+
+    /** If the list names the lost disk, the others found with it, and the new one joins them. */
+    @Test
+    void alsoIfAnyFounderLosesThemAtAnyMoment() {
+        for (int run = 0; run < 3 * 80; run++) {
+            Rig each = new Rig(run);
+            Node lost = each.nodes.get(run % 3);
+            each.nodes.forEach(Node::start);
+            each.runFor(run / 3 * 5);
+            lost.data.empty();
+            lost.config.empty();
+            lost.start();
+
+            assertThat(each.nodes.stream()
+                            .filter(node -> !each.await(node.identity.shards()).isEmpty())
+                            .map(node -> node.open().stored.base())
+                            .toList())
+                    .as("the logs that run %d founds", run)
+                    .hasSizeGreaterThanOrEqualTo(2)
+                    .satisfies(bases -> assertThat(Set.copyOf(bases)).hasSize(1));
+        }
     }
 
     @Test

@@ -46,9 +46,15 @@ public final class Founders {
                         .check(
                                 before.agreed()
                                         ? next.equals(before)
-                                        : next.agreed() || next.disks().containsAll(before.disks()),
+                                        : next.agreed()
+ || next.disks().equals(before.disks())
+ || (!isWhole(before) && isWhole(next)),
                                 Invariant.ONE_FOUNDING,
                                 () -> "node " + node.id() + " records " + next + " after " + before));
+    }
+
+    private boolean isWhole(FirstDisks list) {
+        return list.disks().size() == world.definition().founders().size();
     }
 
     private static boolean isBlank(Node node) {
