@@ -12,9 +12,11 @@ Only a leader's answer refuses, so a replica that lags can't. The folder's file 
 **What failed.** At first that was all. The independent check of the fix, made by a model, showed that before the first seal an empty founding passed within a minute, since ticks and
 checkpoints lengthen an idle log. Now each click shard must also have stored as many attempts and verdicts as in the snapshot, and its first row must not be newer than the snapshot.
 
-**What it can't tell.** The snapshot doesn't name its founding. If it has no seal, a second founding that has stored more in every click shard passes once its own first day is closed, since
-checkpoints then no longer list its first segment. A `@KnownIssue` test shows that; there was no time to read the day's part. A cluster that was put back, kept the last seal and has stored more since passes too.
+That still passed a second founding that had stored more, once its own first day was closed, since checkpoints then no longer list the first segment. So the first row's stamp has given way to
+the files of the snapshot's last segment, whose names hold their hashes: the cluster's archive must have them, in its list or in that day's part. That also refuses a cluster that was put back and has stored more since.
 
-**Cost.** One more read of a checkpoint's state for each shard. A cluster that has lost a seal in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
+**What it can't tell.** A snapshot with no seal, no attempt and no verdict has nothing that names its history. At most its tokens and rules are pruned.
+
+**Cost.** One more read of a checkpoint's state for each shard, and of one part. A cluster that has lost a seal in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
 
 **Test.** `BackupContinuityTest`.

@@ -15,8 +15,13 @@ that has committed less than it has, which holds before `upgrade finish` too. Th
 
 **What the first fix missed.** The independent check of it, made by a model, found two bugs. Survivors that had a leader never applied, so the empty cluster took all requests by its later term; a replica now
 applies when it hears of a later leader. And a sound cluster shut out its own nodes, since 62b83da lets a node keep an earlier cluster's list; the logs must now differ too. Each has its case in the test.
-A third: before `upgrade finish`, a restarted survivor with no checkpoint had a commit index of 0, and was still deleted. Its log's length counts there now. That leaves, in format version 1 only, an empty cluster
-that has run for longer than the real one, and a returning founder that is given the empty checkpoint.
+A third: before `upgrade finish`, a restarted survivor with no checkpoint had a commit index of 0, and was still deleted. Its log's length counts there now.
 
-**Wrong guesses.** The commit index seemed the measure of a history, but after a restart it is only the checkpoint's. Stopping both sides would let one stray node stop the real cluster. Preventing the
-founding is not possible: the new machines hold nothing that names the added nodes. So the empty cluster serves until a survivor reaches it.
+That left, in format version 1, an empty cluster that didn't stop and gave a returning founder its empty checkpoint. An application is stored nowhere, so it needs no upgrade to be finished: a replica now asks the leader's node
+for its release, and names its founding if that speaks version 2. The first test runs in both versions, and was seen failing in version 1. It costs one more call for each application before `upgrade finish`.
+
+**What no fix can reach.** A node that still runs 62b83da neither names a founding nor reads one. And the empty cluster serves until a survivor reaches it. Its machines have `init`'s folders and empty disks, and hear only
+each other: byte for byte what the first founding had. A rule that stops the one stops the other. A limit on the age of `init`'s folders would only guess, and would refuse a cluster that is installed late.
+`SecondFoundingTest.anEmptyClusterThatMeetsNoSurvivorConfirmsNothing` is expected to fail.
+
+**Wrong guesses.** The commit index seemed the measure of a history, but after a restart it is only the checkpoint's. Stopping both sides would let one stray node stop the real cluster.

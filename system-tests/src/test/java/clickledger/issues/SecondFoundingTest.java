@@ -1,5 +1,8 @@
 package clickledger.issues;
 
+import clickledger.core.io.FormatVersion;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,10 +39,10 @@ class SecondFoundingTest {
     @TempDir
     Path folder;
 
-    @Test
-    void aSurvivorKeepsItsHistoryAndTheEmptyClusterStops() throws IOException {
-        try (ManualCluster cluster =
-                new ManualCluster(folder.resolve("cluster"), NOON.toString(), Map.of("shards", "1"))) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSurvivorKeepsItsHistoryAndTheEmptyClusterStops(int formatVersion) throws IOException {
+        try (ManualCluster cluster = new ManualCluster(founders(3, formatVersion), NOON)) {
             for (int i = 0; i < 100; i++) {
                 cluster.store("/v1/clicks", clicks(i));
             }
@@ -92,21 +95,9 @@ class SecondFoundingTest {
         }
     }
 
-    /** An application can't name its founding then, so the empty cluster goes on. */
     @Test
     void inFormatVersion1ASurvivorWithNoCheckpointKeepsItsLogs() throws Exception {
-        LocalCluster local = oneFounder();
-        ClusterDefinition newest = local.node(1).config().definition();
-        new ClusterDefinition(
-                        newest.spec(),
-                        newest.replicas(),
-                        newest.founders(),
-                        newest.adminTokenSha256(),
-                        newest.local(),
-                        newest.settings(),
-                        null,
-                        1)
-                .write(local.node(1).configDir());
+        LocalCluster local = founders(1, 1);
         try (ManualCluster cluster = new ManualCluster(local, NOON)) {
             growAndClick(cluster);
             local.kill();
@@ -114,7 +105,7 @@ class SecondFoundingTest {
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
 
             local.node(2).start(Launch.PLAIN);
-            eventually().until(() -> Files.readString(local.node(2).logFile()).matches("(?s).*(is kept|is deleted).*"));
+            eventually().until(() -> cluster.node(1).get("/v1/periods").text().contains("founded twice"));
             local.node(1).kill();
             local.node(3).start(Launch.PLAIN);
 
@@ -161,8 +152,27 @@ class SecondFoundingTest {
     }
 
     private LocalCluster oneFounder() throws IOException {
+        return founders(1, FormatVersion.newest());
+    }
+
+    private LocalCluster founders(int nodes, int formatVersion) throws IOException {
         Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
-        return LocalCluster.create(folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(1, NOON, small));
+        LocalCluster local =
+                LocalCluster.create(folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, NOON, small));
+        for (LocalNode node : local.nodes()) {
+            ClusterDefinition newest = node.config().definition();
+            new ClusterDefinition(
+                            newest.spec(),
+                            newest.replicas(),
+                            newest.founders(),
+                            newest.adminTokenSha256(),
+                            newest.local(),
+                            newest.settings(),
+                            null,
+                            formatVersion)
+                    .write(node.configDir());
+        }
+        return local;
     }
 
     private static void growAndClick(ManualCluster cluster) {

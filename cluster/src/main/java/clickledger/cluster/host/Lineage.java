@@ -1,5 +1,9 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.group.Leadership;
+import clickledger.cluster.members.ReleaseReport;
+import clickledger.core.replica.ShardId;
+import java.util.OptionalInt;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FirstDisks;
@@ -27,8 +31,25 @@ final class Lineage {
         this.member = member;
     }
 
-    Membership.Apply application() {
-        return new Membership.Apply(member.self(), namesFounding() ? own() : null);
+    /** Asks the leader where this replica stands. */
+    CompletableFuture<Membership.Ruling> apply(long timeoutMs) {
+        ShardId shard = member.shard();
+        Membership.Apply named = new Membership.Apply(member.self(), own());
+        if (writesVersion2()) {
+            return services.shards().callLeader(shard, named, timeoutMs);
+        }
+        OptionalInt leader = services.peers().leader(shard);
+        if (leader.isEmpty()) {
+            return CompletableFuture.failedFuture(Leadership.notLeader());
+        }
+        return services.shards()
+                .callNode(leader.getAsInt(), new ReleaseReport.Read(), timeoutMs)
+                .thenCompose(release -> services.shards()
+                        .callReplica(
+                                leader.getAsInt(),
+                                shard,
+                                release.newestFormat() >= 2 ? named : new Membership.Apply(named.member(), null),
+                                timeoutMs));
     }
 
     /** Two foundings that both have a leader would never meet otherwise, and the later would get all requests. */
@@ -52,9 +73,9 @@ final class Lineage {
             giveWayIfShorterThan(other);
             return false;
         }
-        // After a restart the commit index is only the checkpoint's, and format version 1 has no other guard.
+        // After a restart the commit index is only the checkpoint's, and a leader of format version 1 has no other guard.
         long reached =
-                namesFounding() ? member.log().commitIndex() : member.log().lastIndex();
+                writesVersion2() ? member.log().commitIndex() : member.log().lastIndex();
         if (ruling.standing() != Membership.Standing.UNWANTED || ruling.commitIndex() >= reached) {
             return true;
         }
@@ -68,7 +89,7 @@ final class Lineage {
         return false;
     }
 
-    private boolean namesFounding() {
+    private boolean writesVersion2() {
         return services.peers().directory().formatVersion() >= 2;
     }
 

@@ -123,11 +123,7 @@ final class MemberWatch {
                 || member.leaderSilenceMs() > LEADER_SILENCE_MS;
         if (((inDoubt && !leadership.isElected()) || lineage.hearsOfLaterLeader()) && application.isDone()) {
             // A failure only means that there is no leader in reach, and the next check asks again.
-            application = services.shards()
-                    .callLeader(
-                            keeper.shard,
-                            lineage.application(),
-                            SECOND_MS + 2 * services.peers().distanceMs())
+            application = lineage.apply(SECOND_MS + 2 * services.peers().distanceMs())
                     .thenAcceptAsync(this::accept, services.loop());
         }
     }
