@@ -22,3 +22,6 @@
 are therefore, byte for byte, in a state that an ordinary crash of the witness at the time of the image leads to. Any rule that refuses the one refuses the other, and that is the case for which these commands exist.
 
 An emptied disk has nothing left to give. A machine that was replaced or removed is shut out, and must be: the operator has withdrawn its right to write clicks and revocations.
+
+Nor can such a machine tell whether the cluster lacks its rows. The leader's log has mostly moved on by then, and to compare the archives it would have to read everybody's clicks.
+So it deletes nothing, and logs what each click replica holds and when to keep the disk. `LostMachinesTest.aWitnessThatIsRemovedBeforeItReturnsKeepsItsClicksAndTheyAreBilled` requires that, and is expected to fail at the bill.

@@ -1,5 +1,8 @@
 package clickledger.issues;
 
+import clickledger.testkit.KnownIssue;
+import clickledger.support.Command;
+import java.nio.charset.StandardCharsets;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +56,27 @@ class LostMachinesTest {
             cluster.setClock(NOON.plus(Duration.ofDays(2)));
 
             assertThat(billed(cluster, "2027-02-02")).isEqualTo(300);
+        }
+    }
+
+    /** All that comes before the bill must hold. */
+    @Test
+    @KnownIssue(failsWith = "the clicks of a removed witness")
+    void aWitnessThatIsRemovedBeforeItReturnsKeepsItsClicksAndTheyAreBilled() throws IOException {
+        try (ManualCluster cluster = start()) {
+            goOnWithoutTheWitness(cluster, 1);
+            LocalNode witness = cluster.local().node(2);
+            Command.run(cluster.local().directory(), "nodes", "add", "--no-wait").succeeded();
+            Command.run(cluster.local().directory(), "nodes", "remove", "2").succeeded();
+            Files.move(witness.directory().resolveSibling("removed-node-2"), witness.directory());
+
+            witness.start(Launch.PLAIN);
+            eventually().until(() -> Files.readString(witness.logFile()).contains("keep this disk"));
+
+            assertThat(Files.readString(witness.logFile())).containsPattern("click-0 has .* later entries in its log");
+            assertThat(holdsTheLostClicks(witness.dataDir())).isTrue();
+            cluster.setClock(NOON.plus(Duration.ofDays(1)));
+            assertThat(billed(cluster, "2027-02-01")).as("the clicks of a removed witness").isEqualTo(900);
         }
     }
 
@@ -113,6 +137,17 @@ class LostMachinesTest {
         LocalNode node = cluster.local().node(id);
         node.start(Launch.PLAIN);
         eventually().until(() -> LocalCluster.isReady(node));
+    }
+
+    private static boolean holdsTheLostClicks(Path dataDir) throws IOException {
+        try (Stream<Path> paths = Files.walk(dataDir.resolve("click-0"))) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("b-299")) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static long billed(ManualCluster cluster, String period) {

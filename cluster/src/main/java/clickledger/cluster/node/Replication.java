@@ -1,5 +1,8 @@
 package clickledger.cluster.node;
 
+import clickledger.cluster.host.Holdings;
+import clickledger.cluster.machine.Disk;
+import clickledger.core.replica.Done;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
@@ -36,7 +39,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
         router.attach(host);
         Replication replication = new Replication(peers, router, host);
-        Futures.orLog(roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop()));
+        Futures.orLog(roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop())
+                .thenCompose(_ -> machine.loop().blocking(() -> tellHoldings(config, machine.data()))));
         return replication;
     }
 
@@ -53,6 +57,17 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                 LOG.warn("the replicas did not stop cleanly", failure);
             }
         });
+    }
+
+    /** It may no longer write or compare, so it can't know whether the cluster has all this. */
+    private static Done tellHoldings(NodeConfig config, Disk data) throws IOException {
+        for (ShardId shard : config.spec().shards(ShardId.Kind.CLICK)) {
+            Holdings.of(data, shard).ifPresent(held -> LOG.warn(
+                    "{}. Nothing is deleted. If another machine was put back while this one was away, keep this disk:"
+                            + " it may hold the only copy of confirmed clicks",
+                    held));
+        }
+        return Done.DONE;
     }
 
     private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster) throws IOException {
