@@ -61,6 +61,10 @@ final class Census {
     private final Map<FileRef, String> incomplete = new LinkedHashMap<>();
 
     private final Map<FileRef, FileRef> firstFiles = new HashMap<>();
+
+    /** Those of {@link #incomplete} whose absent file has come since. */
+    private final Deque<FileRef> outdated = new ArrayDeque<>();
+
     private int nextProbed;
     private long retryDueMs;
 
@@ -78,10 +82,20 @@ final class Census {
         Futures.orLog(Steps.repeat(
                 () -> !subject.hasEnded(),
                 () -> lookAtUnseen()
+                        .thenCompose(_ -> Steps.drain(outdated, listed -> incomplete.containsKey(listed) ? look(listed) : Steps.done()))
                         .thenCompose(_ -> retryIfDue())
                         .thenCompose(_ -> loop.after(PROBE_MS))
                         .thenCompose(_ -> probe())
                         .exceptionallyCompose(this::warnAndRest)));
+    }
+
+    /** The scrubber may fetch a file that this has reported. */
+    void copied(FileRef file) {
+        incomplete.forEach((listed, absent) -> {
+            if (absent.equals(file.name())) {
+                outdated.add(listed);
+            }
+        });
     }
 
     private CompletableFuture<Done> lookAtUnseen() {

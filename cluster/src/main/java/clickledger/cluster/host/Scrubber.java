@@ -73,7 +73,7 @@ final class Scrubber {
             scrubs.put(run, running);
             Futures.orLog(loop.adopt(run.ending).thenRun(() -> scrubs.remove(run)));
             running.scrub.start(run.recovered.lost());
-            new Census(loop, run.folder, run.files, running).start(run.recovered.unseen());
+            running.census.start(run.recovered.unseen());
         }
         return running;
     }
@@ -102,6 +102,7 @@ final class Scrubber {
     private final class Running implements ReplicaScrub.Subject, Census.Subject {
         private final ReplicaRun run;
         private final ReplicaScrub scrub;
+        private final Census census;
 
         /** The passes and the census may come to one file at once. */
         private final Map<FileRef, CompletableFuture<Boolean>> copying = new HashMap<>();
@@ -109,6 +110,7 @@ final class Scrubber {
         Running(ReplicaRun run) {
             this.run = run;
             scrub = new ReplicaScrub(loop, run.folder, run.files, pacer, this);
+            census = new Census(loop, run.folder, run.files, this);
         }
 
         @Override
@@ -143,6 +145,7 @@ final class Scrubber {
                         run.files.forget(file.name());
                         if (search.copied()) {
                             scrub.copied(file);
+                            census.copied(file);
                             services.incidents().repaired();
                             reportMend(file.name() + " was damaged, and has been copied again from another replica");
                         }
