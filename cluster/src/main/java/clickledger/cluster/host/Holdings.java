@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.core.io.FormatException;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.Disk;
@@ -23,11 +24,17 @@ public final class Holdings {
         if (checkpoint.isEmpty() && entries == 0) {
             return Optional.empty();
         }
-        String archived = checkpoint
-                .map(stored -> ClickProgress.of(stored.checkpoint()))
-                .map(click -> click.rows() + " attempts and verdicts up to " + Instant.ofEpochMilli(click.stampMs()))
-                .orElse("nothing");
+        String archived = checkpoint.map(Holdings::archivedIn).orElse("nothing");
         return Optional.of(data.describe(shard.toString()) + " has " + archived + " in its archive, and " + entries
                 + " later entries in its log");
+    }
+
+    private static String archivedIn(StoredCheckpoint stored) {
+        try {
+            ClickProgress click = ClickProgress.of(stored.checkpoint());
+            return click.rows() + " attempts and verdicts up to " + Instant.ofEpochMilli(click.stampMs());
+        } catch (FormatException _) {
+            return "the rows up to entry " + stored.index();
+        }
     }
 }
