@@ -89,10 +89,10 @@ final class Departure {
         }
         Base last = last();
         finding = null;
-        CompletableFuture<Boolean> shown =
-                shard.kind() == ShardId.Kind.LEDGER || services.peers().directory().formatVersion() < 2
+        CompletableFuture<Boolean> shown = rescue.savesAnything()
+                .thenCompose(saves -> !saves || services.peers().directory().formatVersion() < 2
                         ? CompletableFuture.completedFuture(true)
-                        : leaderHas(last).thenCompose(has -> loop.blocking(() -> has && retired.isEmpty()));
+                        : leaderHas(last).thenCompose(has -> loop.blocking(() -> has && retired.isEmpty())));
         return shown.thenAccept(isShown -> finding = new Finding(last, !isShown));
     }
 

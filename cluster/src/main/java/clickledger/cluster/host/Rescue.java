@@ -113,6 +113,11 @@ final class Rescue {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** False for a kind of shard whose state is all made anew, as a ledger's is. */
+    CompletableFuture<Boolean> savesAnything() {
+        return services.loop().blocking(() -> !Salvage.NONE.equals(factory.get().salvage()));
+    }
+
     boolean isIdle() {
         return !mayHoldLots && !offering;
     }
