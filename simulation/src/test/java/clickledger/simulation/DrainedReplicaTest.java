@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.model.Attempt;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.core.model.Attempt;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -85,7 +85,8 @@ class DrainedReplicaTest {
             scheduler.runFor(1000);
             Node drained = world.group(CLICKS).leaders().getFirst().node();
             drained.crash();
-            world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null))).start();
+            world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)))
+                    .start();
             inspector.ask(ShardId.CONTROL, new RosterChange.Assign(drained.id(), Roster.Duty.DRAINED));
             await(() -> world.group(CLICKS).leaders().stream()
                     .flatMap(leader -> leader.report().stream())
@@ -124,7 +125,9 @@ class DrainedReplicaTest {
         }
 
         private void await(BooleanSupplier condition) {
-            assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS)).as("%s", world.groups()).isTrue();
+            assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS))
+                    .as("%s", world.groups())
+                    .isTrue();
         }
     }
 }

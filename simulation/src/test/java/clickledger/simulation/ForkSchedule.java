@@ -89,7 +89,8 @@ final class ForkSchedule {
         String birth = ShardId.click(0) + "/log/raft-meta";
         byte[] first = forgetful.dataDisk().peek(birth);
         putBackMachine(() -> {
-            for (int starts = 0; starts <= RUNS_LISTED; starts++) {
+            // The runs that are forgotten must also hold more records than the lost writes did.
+            for (int starts = 0; starts <= RUNS_LISTED + 200; starts++) {
                 forgetful.crash();
                 forgetful.start();
                 writers.sendAttempts(List.of(click()));

@@ -1,9 +1,9 @@
 package clickledger.simulation;
 
-import clickledger.simulation.world.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Node;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;

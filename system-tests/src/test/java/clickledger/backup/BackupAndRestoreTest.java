@@ -388,7 +388,10 @@ class BackupAndRestoreTest {
         List.of(first, second).forEach(BackupAndRestoreTest::emptyDataFolder);
         try (Node _ = Node.start(first, Node.Environment.REAL);
                 Node _ = Node.start(second, Node.Environment.REAL)) {
-            assertThat(FirstDisks.read(new LocalDisk(first.configDir())).orElseThrow().disks()).hasSize(1);
+            assertThat(FirstDisks.read(new LocalDisk(first.configDir()))
+                            .orElseThrow()
+                            .disks())
+                    .hasSize(1);
         }
 
         emptyDataFolder(first);

@@ -1,8 +1,5 @@
 package clickledger.issues;
 
-import clickledger.testkit.KnownIssue;
-import clickledger.support.Command;
-import java.nio.charset.StandardCharsets;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +8,10 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,7 +66,8 @@ class LostMachinesTest {
         try (ManualCluster cluster = start()) {
             goOnWithoutTheWitness(cluster, 1);
             LocalNode witness = cluster.local().node(2);
-            Command.run(cluster.local().directory(), "nodes", "add", "--no-wait").succeeded();
+            Command.run(cluster.local().directory(), "nodes", "add", "--no-wait")
+                    .succeeded();
             Command.run(cluster.local().directory(), "nodes", "remove", "2").succeeded();
             Files.move(witness.directory().resolveSibling("removed-node-2"), witness.directory());
 
@@ -76,7 +77,9 @@ class LostMachinesTest {
             assertThat(Files.readString(witness.logFile())).containsPattern("click-0 has .* later entries in its log");
             assertThat(holdsTheLostClicks(witness.dataDir())).isTrue();
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
-            assertThat(billed(cluster, "2027-02-01")).as("the clicks of a removed witness").isEqualTo(900);
+            assertThat(billed(cluster, "2027-02-01"))
+                    .as("the clicks of a removed witness")
+                    .isEqualTo(900);
         }
     }
 

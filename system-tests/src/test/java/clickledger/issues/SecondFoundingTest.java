@@ -1,8 +1,5 @@
 package clickledger.issues;
 
-import clickledger.core.io.FormatVersion;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +12,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.contract.ManualCluster;
+import clickledger.core.io.FormatVersion;
 import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
@@ -30,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All founders start from the folders that they were created with, and so found an empty cluster with the same id. */
 @Tag("faults")
@@ -157,8 +157,8 @@ class SecondFoundingTest {
 
     private LocalCluster founders(int nodes, int formatVersion) throws IOException {
         Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
-        LocalCluster local =
-                LocalCluster.create(folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, NOON, small));
+        LocalCluster local = LocalCluster.create(
+                folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, NOON, small));
         for (LocalNode node : local.nodes()) {
             ClusterDefinition newest = node.config().definition();
             new ClusterDefinition(

@@ -83,7 +83,8 @@ public final class Backup {
         if (!history.clusterId().equals(spec.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
-        History.Parts parts = (shard, part) -> Objects.requireNonNull(shards.get(shard)).peek(part);
+        History.Parts parts =
+                (shard, part) -> Objects.requireNonNull(shards.get(shard)).peek(part);
         history.lackedBy(source, spec.allShards(), this::takeCheckpoint, parts).ifPresent(lack -> {
             throw new ConfigException(
                     "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "

@@ -1,12 +1,12 @@
 package clickledger.cluster.backup;
 
+import clickledger.core.backup.Snapshot;
+import clickledger.core.clicks.ClickProgress;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ArchivedSegment;
-import clickledger.core.io.FileRef;
-import clickledger.core.backup.Snapshot;
-import clickledger.core.clicks.ClickProgress;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Checkpoint;
@@ -39,11 +39,17 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
             ArchiveState archive = click.archive();
             if (!archive.listed().isEmpty()) {
                 ArchivedSegment last = archive.listed().getLast();
-                return new Stored(click.rows(), last.number(), last.files().stream().map(ArchiveFile::ref).toList());
+                return new Stored(
+                        click.rows(),
+                        last.number(),
+                        last.files().stream().map(ArchiveFile::ref).toList());
             }
             return archive.days().isEmpty()
                     ? new Stored(click.rows(), -1, List.of())
-                    : new Stored(click.rows(), archive.days().getLast().endSegment() - 1, List.of(archive.days().getLast().part()));
+                    : new Stored(
+                            click.rows(),
+                            archive.days().getLast().endSegment() - 1,
+                            List.of(archive.days().getLast().part()));
         }
 
         Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint, Parts parts) {
@@ -58,7 +64,8 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
                             .anyMatch(day -> parts.namedBy(shard, day.part()).containsAll(lastFiles));
             return has
                     ? Optional.empty()
-                    : Optional.of(shard + " has other rows in place of " + lastFiles.getFirst().name());
+                    : Optional.of(shard + " has other rows in place of "
+                            + lastFiles.getFirst().name());
         }
     }
 
@@ -80,7 +87,8 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
     }
 
     /** What a cluster with this id lacks of it. Only a leader's word counts against it, since a replica may lag. */
-    Optional<String> lackedBy(BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
+    Optional<String> lackedBy(
+            BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
         if (seal != null && !source.sealHash(seal.period()).equals(Optional.of(seal.hash()))) {
             return Optional.of("it lacks the seal " + seal.hash() + " of " + BillingCalendar.name(seal.period()));
         }

@@ -1,7 +1,5 @@
 package clickledger.cluster.host;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -12,8 +10,10 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of another replica's checkpoint, of which only those that a reader has missed are fetched, and only into memory. Any
@@ -47,7 +47,8 @@ final class BorrowedFiles implements FileStore {
         FileRef file = wanted.file();
         return copier.borrowFromAny(file, offer.node()).thenCompose(search -> {
             if (search.copied()) {
-                CheckpointPart.namedBy(memory, file).forEach(named -> known.put(named.name(), new NamedFile(named, file)));
+                CheckpointPart.namedBy(memory, file)
+                        .forEach(named -> known.put(named.name(), new NamedFile(named, file)));
                 return Steps.done();
             }
             boolean allLack = !search.away() && search.lacking().containsAll(copier.sources());

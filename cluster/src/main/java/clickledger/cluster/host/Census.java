@@ -82,7 +82,8 @@ final class Census {
         Futures.orLog(Steps.repeat(
                 () -> !subject.hasEnded(),
                 () -> lookAtUnseen()
-                        .thenCompose(_ -> Steps.drain(outdated, listed -> incomplete.containsKey(listed) ? look(listed) : Steps.done()))
+                        .thenCompose(_ -> Steps.drain(
+                                outdated, listed -> incomplete.containsKey(listed) ? look(listed) : Steps.done()))
                         .thenCompose(_ -> retryIfDue())
                         .thenCompose(_ -> loop.after(PROBE_MS))
                         .thenCompose(_ -> probe())

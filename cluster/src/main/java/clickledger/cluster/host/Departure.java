@@ -1,13 +1,11 @@
 package clickledger.cluster.host;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import clickledger.core.io.MemoryFileStore;
-import java.util.concurrent.Executors;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Salvage;
@@ -19,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,10 +104,12 @@ final class Departure {
         }
         return Steps.done()
                 .thenCompose(_ -> leadersCheckpoint(known, pace))
-                .thenCompose(offer -> compareCurrent(known, offer, pace).thenCompose(_ -> compareRetired(known, offer, pace)))
+                .thenCompose(offer ->
+                        compareCurrent(known, offer, pace).thenCompose(_ -> compareRetired(known, offer, pace)))
                 .handle((_, failure) -> {
                     known.isCompared = failure == null;
-                    String why = failure == null ? obstacle : Refusal.of(failure).getMessage();
+                    String why =
+                            failure == null ? obstacle : Refusal.of(failure).getMessage();
                     if (why != null && !why.equals(obstacle)) {
                         obstacle = why;
                         LOG.info("{} is kept here until it has been compared with its leader: {}", shard, why);
@@ -134,11 +136,16 @@ final class Departure {
         long committed = member.log().commitIndex();
         return committed < 0
                 ? Steps.done()
-                : ForkWatch.ask(services, leader, member, member.log().baseAt(committed)).thenAccept(answer -> {
-                    if (answer.lacksEntry()) {
-                        services.mends().add(shard, Rescue.KIND, "the shard had gone on without entries that it had committed, and that this leaving replica holds");
-                    }
-                });
+                : ForkWatch.ask(services, leader, member, member.log().baseAt(committed))
+                        .thenAccept(answer -> {
+                            if (answer.lacksEntry()) {
+                                services.mends()
+                                        .add(
+                                                shard,
+                                                Rescue.KIND,
+                                                "the shard had gone on without entries that it had committed, and that this leaving replica holds");
+                            }
+                        });
     }
 
     /** Another replica's may be of the history that lost. */
@@ -149,17 +156,22 @@ final class Departure {
                         .thenAccept(logged -> known.minIndex = logged.index());
         return asked.thenCompose(_ -> new FileCopier(services, shard, new MemoryFileStore(), pace).offerOf(leader()))
                 .thenApply(offer -> offer.filter(some -> some.checkpoint().index() >= known.minIndex)
-                        .orElseThrow(() -> new Refusal(Refusal.Code.UNAVAILABLE, "the leader has yet to store a checkpoint")));
+                        .orElseThrow(() ->
+                                new Refusal(Refusal.Code.UNAVAILABLE, "the leader has yet to store a checkpoint")));
     }
 
     private CompletableFuture<?> compareCurrent(Finding known, FileCopier.Offer offer, Pacer.Pace pace) {
-        return loop.blocking(folder::beforeCopy).thenCompose(before -> loop.blocking(folder::openStore).thenCompose(store -> {
-            Salvage.State own = before.map(last -> new Salvage.State(last.checkpoint(), folder.filesBeforeCopy(store))).orElse(null);
-            List<LogPayload> entries = member.commandsFrom(before.map(StoredCheckpoint::index).orElse(-1L) + 1);
-            return Steps.andFinally(
-                    search(own, entries, progress(known, CURRENT_LOG), offer, pace),
-                    () -> loop.blocking(Executors.callable(store::close)));
-        }));
+        return loop.blocking(folder::beforeCopy)
+                .thenCompose(before -> loop.blocking(folder::openStore).thenCompose(store -> {
+                    Salvage.State own = before.map(
+                                    last -> new Salvage.State(last.checkpoint(), folder.filesBeforeCopy(store)))
+                            .orElse(null);
+                    List<LogPayload> entries = member.commandsFrom(
+                            before.map(StoredCheckpoint::index).orElse(-1L) + 1);
+                    return Steps.andFinally(
+                            search(own, entries, progress(known, CURRENT_LOG), offer, pace),
+                            () -> loop.blocking(Executors.callable(store::close)));
+                }));
     }
 
     private CompletableFuture<?> compareRetired(Finding known, FileCopier.Offer offer, Pacer.Pace pace) {
@@ -171,7 +183,11 @@ final class Departure {
 
     /** It holds one of the leader's segments at a time. */
     private CompletableFuture<Done> search(
-            Salvage.@Nullable State own, List<LogPayload> entries, Salvage.Progress progress, FileCopier.Offer offer, Pacer.Pace pace) {
+            Salvage.@Nullable State own,
+            List<LogPayload> entries,
+            Salvage.Progress progress,
+            FileCopier.Offer offer,
+            Pacer.Pace pace) {
         BorrowedFiles files = new BorrowedFiles(services, shard, offer, pace);
         Salvage.State next = new Salvage.State(offer.checkpoint().checkpoint(), files);
         AtomicBoolean ended = new AtomicBoolean();
@@ -180,18 +196,20 @@ final class Departure {
                 return loop.after(RaftHost.CHECK_MS).thenCompose(_ -> pace.apply(0));
             }
             Salvage.Progress.Positions from = progress.positions();
-            return rescue.keepSome(own, entries, next, progress).thenApply(wereLast -> {
-                ended.set(wereLast);
-                return Done.DONE;
-            }).exceptionallyCompose(failure -> {
-                if (!files.wasMissed()) {
-                    return CompletableFuture.failedFuture(failure);
-                }
-                if (!progress.positions().equals(from)) {
-                    files.forgetArchiveFiles();
-                }
-                return files.fetchMissed();
-            });
+            return rescue.keepSome(own, entries, next, progress)
+                    .thenApply(wereLast -> {
+                        ended.set(wereLast);
+                        return Done.DONE;
+                    })
+                    .exceptionallyCompose(failure -> {
+                        if (!files.wasMissed()) {
+                            return CompletableFuture.failedFuture(failure);
+                        }
+                        if (!progress.positions().equals(from)) {
+                            files.forgetArchiveFiles();
+                        }
+                        return files.fetchMissed();
+                    });
         });
     }
 

@@ -72,16 +72,17 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     /** Tries each replica in reach, {@code preferredNode} first. */
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
         ColdProgress cold = new ColdProgress(services.machine().data(), shard);
-        return borrowFromAny(file, preferredNode).thenCompose(search -> !search.copied()
-                ? CompletableFuture.completedFuture(search)
-                : services.loop().blocking(() -> {
-                    if (ArchiveNames.segmentOf(file.name()).isPresent()) {
-                        // A checkpoint names it, so it is listed.
-                        store.keepForEver(file.name());
-                    }
-                    var _ = cold.noteArrival(file);
-                    return search;
-                }));
+        return borrowFromAny(file, preferredNode)
+                .thenCompose(search -> !search.copied()
+                        ? CompletableFuture.completedFuture(search)
+                        : services.loop().blocking(() -> {
+                            if (ArchiveNames.segmentOf(file.name()).isPresent()) {
+                                // A checkpoint names it, so it is listed.
+                                store.keepForEver(file.name());
+                            }
+                            var _ = cold.noteArrival(file);
+                            return search;
+                        }));
     }
 
     /** The same, for a store that is not the replica's folder. */

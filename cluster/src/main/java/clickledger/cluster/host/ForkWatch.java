@@ -4,7 +4,6 @@ import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Futures;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;

@@ -1,10 +1,10 @@
 package clickledger.cluster.host;
 
-import clickledger.core.io.FormatException;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.Disk;
 import clickledger.core.clicks.ClickProgress;
+import clickledger.core.io.FormatException;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.time.Instant;
@@ -20,7 +20,9 @@ public final class Holdings {
         Optional<StoredCheckpoint> checkpoint = new ShardFolder(data, shard).beforeCopy();
         long index = checkpoint.map(StoredCheckpoint::index).orElse(-1L);
         int entries = log.commandsBeyond(index, Long.MAX_VALUE).size()
-                + new RetiredLogs(data, shard).commandsBeyond(index, Long.MAX_VALUE).size();
+                + new RetiredLogs(data, shard)
+                        .commandsBeyond(index, Long.MAX_VALUE)
+                        .size();
         if (checkpoint.isEmpty() && entries == 0) {
             return Optional.empty();
         }

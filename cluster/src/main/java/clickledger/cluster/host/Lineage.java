@@ -1,14 +1,14 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.group.Leadership;
-import clickledger.cluster.members.ReleaseReport;
-import clickledger.core.replica.ShardId;
-import java.util.OptionalInt;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FirstDisks;
+import clickledger.cluster.members.ReleaseReport;
+import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +73,8 @@ final class Lineage {
             giveWayIfShorterThan(other);
             return false;
         }
-        // After a restart the commit index is only the checkpoint's, and a leader of format version 1 has no other guard.
+        // After a restart the commit index is only the checkpoint's, and a leader of format version 1 has no other
+        // guard.
         long reached =
                 writesVersion2() ? member.log().commitIndex() : member.log().lastIndex();
         if (ruling.standing() != Membership.Standing.UNWANTED || ruling.commitIndex() >= reached) {

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import java.util.Objects;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
@@ -17,6 +16,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -341,14 +341,16 @@ final class ReplicaKeeper {
         BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone() || isInvited();
         // A new term would need room in its log.
         member.setFrozen(true);
-        return Objects.requireNonNull(departure).compare(services.catchUpPace().until(cancelled)).thenCompose(_ -> {
-            standsDown = false;
-            pause = cancelled.getAsBoolean() ? Steps.done() : loop.after(COMPARISON_PAUSE_MS);
-            return pause.thenApply(_ -> {
-                member.setFrozen(recovery.fork != null);
-                return new Ending.Behind();
-            });
-        });
+        return Objects.requireNonNull(departure)
+                .compare(services.catchUpPace().until(cancelled))
+                .thenCompose(_ -> {
+                    standsDown = false;
+                    pause = cancelled.getAsBoolean() ? Steps.done() : loop.after(COMPARISON_PAUSE_MS);
+                    return pause.thenApply(_ -> {
+                        member.setFrozen(recovery.fork != null);
+                        return new Ending.Behind();
+                    });
+                });
     }
 
     private CompletableFuture<Ending> runOnce(RaftMember member) {

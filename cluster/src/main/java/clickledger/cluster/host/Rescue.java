@@ -1,7 +1,5 @@
 package clickledger.cluster.host;
 
-import java.util.ArrayList;
-import java.util.Deque;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
@@ -21,6 +19,8 @@ import clickledger.raft.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -98,13 +98,21 @@ final class Rescue {
         Refusal enough = new Refusal(Refusal.Code.OVERLOADED, "enough lots are in memory");
         Salvage.Progress.Positions[] atLastLot = {progress.positions()};
         return inTurn(() -> {
-                    factory.get().salvage().find(own, load(entries), next, lot -> {
-                        if (found.size() >= LOTS_IN_MEMORY && !progress.positions().equals(atLastLot[0])) {
-                            throw enough;
-                        }
-                        atLastLot[0] = progress.positions();
-                        found.add(toKeep(lot, missesAreNoted));
-                    }, progress);
+                    factory.get()
+                            .salvage()
+                            .find(
+                                    own,
+                                    load(entries),
+                                    next,
+                                    lot -> {
+                                        if (found.size() >= LOTS_IN_MEMORY
+                                                && !progress.positions().equals(atLastLot[0])) {
+                                            throw enough;
+                                        }
+                                        atLastLot[0] = progress.positions();
+                                        found.add(toKeep(lot, missesAreNoted));
+                                    },
+                                    progress);
                     return true;
                 })
                 .whenComplete((_, _) -> mayHoldLots |= inMemory.addAll(found))
@@ -141,7 +149,8 @@ final class Rescue {
         mayHoldLots = false;
         offering = true;
         Futures.whenDone(
-                inTurn(this::names).thenCompose(names -> Steps.drain(new ArrayDeque<>(names), this::offer))
+                inTurn(this::names)
+                        .thenCompose(names -> Steps.drain(new ArrayDeque<>(names), this::offer))
                         .thenCompose(_ -> Steps.repeat(
                                 () -> !inMemory.isEmpty() && !closed,
                                 () -> store(inMemory.getFirst()).thenRun(inMemory::removeFirst))),
@@ -241,7 +250,7 @@ final class Rescue {
                 ask(shard, new ReadClickStatus())
                         .thenCompose(status -> {
                             awaitsTime = status.stampMs() < kept.notBeforeMs();
- if (awaitsTime) {
+                            if (awaitsTime) {
                                 throw new Refusal(
                                         Refusal.Code.UNAVAILABLE, "the shard's time has yet to reach these clicks");
                             }

@@ -1,6 +1,5 @@
 package clickledger.cluster.identity;
 
-import java.util.TreeMap;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,8 +155,7 @@ final class Founding {
         // A list that is not whole may yet be replaced.
         if (!isKnownAsFirst(known)
                 || (!known.agreed()
-                        && answers.values().stream()
-                                .anyMatch(answer -> isWhole(answer) && !isKnownAsFirst(answer)))) {
+                        && answers.values().stream().anyMatch(answer -> isWhole(answer) && !isKnownAsFirst(answer)))) {
             outcome.complete(Optional.empty());
         }
         Futures.whenDone(save(), (durable, failure) -> {

@@ -1,7 +1,5 @@
 package clickledger.cluster.identity;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
@@ -9,6 +7,8 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The logs of one shard that were set aside. Its calls wait for the disk. */
 public record RetiredLogs(Disk data, ShardId shard) {

@@ -1,10 +1,9 @@
 package clickledger.cluster.node;
 
-import clickledger.cluster.host.Holdings;
-import clickledger.cluster.machine.Disk;
-import clickledger.core.replica.Done;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.host.Holdings;
 import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Peers;
@@ -12,6 +11,7 @@ import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.time.ClockFile;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -39,7 +39,9 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
         router.attach(host);
         Replication replication = new Replication(peers, router, host);
-        Futures.orLog(roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop())
+        Futures.orLog(roster.directory()
+                .shutOut()
+                .thenComposeAsync(replication::shutOut, machine.loop())
                 .thenCompose(_ -> machine.loop().blocking(() -> tellHoldings(config, machine.data()))));
         return replication;
     }
@@ -62,10 +64,11 @@ public record Replication(Peers peers, Router router, RaftHost host) {
     /** It may no longer write or compare, so it can't know whether the cluster has all this. */
     private static Done tellHoldings(NodeConfig config, Disk data) throws IOException {
         for (ShardId shard : config.spec().shards(ShardId.Kind.CLICK)) {
-            Holdings.of(data, shard).ifPresent(held -> LOG.warn(
-                    "{}. Nothing is deleted. If another machine was put back while this one was away, keep this disk:"
-                            + " it may hold the only copy of confirmed clicks",
-                    held));
+            Holdings.of(data, shard)
+                    .ifPresent(held -> LOG.warn(
+                            "{}. Nothing is deleted. If another machine was put back while this one was away, keep this disk:"
+                                    + " it may hold the only copy of confirmed clicks",
+                            held));
         }
         return Done.DONE;
     }

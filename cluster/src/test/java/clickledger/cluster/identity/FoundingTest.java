@@ -1,14 +1,14 @@
 package clickledger.cluster.identity;
 
-import java.io.IOException;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
+import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FoundingTest {
@@ -63,7 +63,9 @@ class FoundingTest {
         rig.isolate(a);
         rig.nodes.forEach(Node::start);
         rig.runFor(500);
-        List<MemberId> own = rig.nodes.stream().map(node -> node.identity.firstDisks().disks().getFirst()).toList();
+        List<MemberId> own = rig.nodes.stream()
+                .map(node -> node.identity.firstDisks().disks().getFirst())
+                .toList();
         rig.nodes.forEach(Node::kill);
         new FirstDisks(List.of(own.get(0), own.get(1), new MemberId(3, 77)), false).write(a.config);
         new FirstDisks(own, false).write(b.config);
@@ -96,7 +98,7 @@ class FoundingTest {
             Rig each = new Rig(run);
             Node lost = each.nodes.get(run % 3);
             each.nodes.forEach(Node::start);
-            each.runFor(run / 3 * 5);
+            each.runFor(run / 3 * 5L);
             lost.data.empty();
             lost.config.empty();
             lost.start();

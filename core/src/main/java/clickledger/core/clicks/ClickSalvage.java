@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import java.util.HashMap;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -16,6 +15,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Salvage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,8 @@ final class ClickSalvage {
     /** Rows may then seem to be lacking that are not. */
     private boolean metDamage;
 
-    private ClickSalvage(ArchiveFormat format, Salvage.@Nullable State next, Consumer<Salvage.Lot> keep, Salvage.Progress progress) {
+    private ClickSalvage(
+            ArchiveFormat format, Salvage.@Nullable State next, Consumer<Salvage.Lot> keep, Salvage.Progress progress) {
         this.progress = progress;
         from = progress.positions();
         this.format = format;
@@ -173,7 +174,9 @@ final class ClickSalvage {
 
     private boolean isInNextArchive(ArchivedSegment segment) {
         ArchivedSegment other = nextSegmentAt(segment.firstPosition());
-        return other != null && other.firstPosition() == segment.firstPosition() && other.files().equals(segment.files());
+        return other != null
+                && other.firstPosition() == segment.firstPosition()
+                && other.files().equals(segment.files());
     }
 
     private boolean isInNextArchive(long position, Object row) {
@@ -194,7 +197,8 @@ final class ClickSalvage {
     /** It reads a few days' parts, however many there are. */
     private @Nullable ArchivedSegment nextSegmentAt(long position) {
         List<ArchivedSegment> listed = nextArchive.listed();
-        List<ArchiveState.Day> days = listed.isEmpty() || position < listed.getFirst().firstPosition() ? nextArchive.days() : List.of();
+        List<ArchiveState.Day> days =
+                listed.isEmpty() || position < listed.getFirst().firstPosition() ? nextArchive.days() : List.of();
         while (!days.isEmpty()) {
             int middle = days.size() / 2;
             List<ArchiveState.Day> before = days.subList(0, middle);

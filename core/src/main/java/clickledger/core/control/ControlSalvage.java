@@ -21,7 +21,12 @@ final class ControlSalvage implements Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(ControlSalvage.class);
 
     @Override
-    public void find(@Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep, Progress progress) {
+    public void find(
+            @Nullable State own,
+            Iterator<byte[]> entries,
+            @Nullable State next,
+            Consumer<Lot> keep,
+            Progress progress) {
         Set<RevokeAgain> known = new HashSet<>(revocations(next));
         revocations(own).stream().filter(known::add).forEach(again -> keep.accept(new Lot(again, 0, true)));
         entries.forEachRemaining(entry -> TokenTable.revocationIn(

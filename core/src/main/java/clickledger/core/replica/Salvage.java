@@ -55,7 +55,8 @@ public interface Salvage {
      * @param next the state that it takes instead, if any
      * @param progress that of earlier calls with the same {@code own} and {@code entries}
      */
-    void find(@Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep, Progress progress);
+    void find(
+            @Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep, Progress progress);
 
     default void find(@Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep) {
         find(own, entries, next, keep, new Progress());

@@ -47,8 +47,8 @@ public final class Founders {
                                 before.agreed()
                                         ? next.equals(before)
                                         : next.agreed()
- || next.disks().equals(before.disks())
- || (!isWhole(before) && isWhole(next)),
+                                                || next.disks().equals(before.disks())
+                                                || (!isWhole(before) && isWhole(next)),
                                 Invariant.ONE_FOUNDING,
                                 () -> "node " + node.id() + " records " + next + " after " + before));
     }
