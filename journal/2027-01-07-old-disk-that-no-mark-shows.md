@@ -11,7 +11,7 @@ Without marks it stays a voter. And if all nodes start together, each shard's el
 | `ForkTest` | with the rescue | with `Salvage.NONE` |
 |---|---|---|
 | `afterAPowerCutTookTheMarksOfAnOldDisk`, in which the witness forgets all marks since the copy | 1,000 of 1,000 pass, and 487 of them tell of a fork | 26 of 60 lose a confirmed write |
-| `alsoIfTheMachineHasStartedSoOftenThatNoMarkShowsIt`, with 1,001 starts | The disk is believed, and the seed passes | It loses a confirmed void |
+| `alsoIfTheMachineHasStartedSoOftenThatNoMarkShowsIt`, with 1,201 starts (1,001 were too few for some seeds) | The disk is believed, and the seed passes | It loses a confirmed void |
 
 These are simulated; neither was run on real processes.
 
