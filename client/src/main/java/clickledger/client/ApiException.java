@@ -1,20 +1,28 @@
 package clickledger.client;
 
 import clickledger.client.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster refused a request, or could not be reached. */
 public final class ApiException extends RuntimeException {
     private final int status;
+    private final @Nullable String code;
 
     ApiException(int status, String message) {
+        this(status, null, message);
+    }
+
+    private ApiException(int status, @Nullable String code, String message) {
         super(message);
         this.status = status;
+        this.code = code;
     }
 
     /** The failure that an answer other than 2xx stands for. */
     public static ApiException of(Response response) {
-        return new ApiException(response.status(), explain(response));
+        String code = ClientJson.readOrMissing(response.body()).path("code").stringValue(null);
+        return new ApiException(response.status(), code, explain(response));
     }
 
     /** A success that is not what was asked for. A proxy's sign-in page, for one, comes with status 200. */
@@ -29,6 +37,11 @@ public final class ApiException extends RuntimeException {
     /** The HTTP status, or 0 if no node answered. */
     public int status() {
         return status;
+    }
+
+    /** The {@code code} of the problem document, such as {@code not_found}. A proxy's error page has none. */
+    public @Nullable String code() {
+        return code;
     }
 
     static String explain(Response response) {

@@ -45,6 +45,8 @@ class VoidFilesTest {
         run("void", file("weekly.csv", "click_id", "weekly")).succeeded();
         run("void", file("daily.csv", "click_id", "daily")).succeeded();
         run("void", file("suspects.csv", "click_id", "suspect"));
+        storeAt(FIRST, 214, "refused");
+        run("void", file("refused.csv", "click_id", "refused")).succeeded();
         storeAt(FIRST, 16, "listed");
         run("void", file("list.csv", "click_id", "listed")).succeeded();
         storeAt(RETRIED, 5, "retried");
@@ -68,6 +70,7 @@ class VoidFilesTest {
         storeAt(NOW, 190, "timeless", "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
+        storeAt(NOW, 215, "refused");
         storeAt(NOW, 116, "suspect");
         storeAt(NOW, 115, "weekly");
         storeAt(NOW, 16, "listed", "once");
@@ -129,6 +132,18 @@ class VoidFilesTest {
 
         run("void", "--retract", file).succeeded();
         assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aRepeatOfAnEarlierClicksVoidIsNotTakenForOneOfTheLatest() throws IOException {
+        assertThat(run("void", file("refused.csv", "click_id", "refused")).err())
+                .contains("give its event_time");
+        String file = file("refused.csv", "click_id,event_time", "refused," + NOW);
+        run("void", file).succeeded();
+
+        run("void", "--retract", file).succeeded();
+
+        assertThat(List.of(clicksOf(214), clicksOf(215))).containsExactly(0L, 1L);
     }
 
     @Test

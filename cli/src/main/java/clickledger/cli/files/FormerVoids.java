@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,7 +29,7 @@ import tools.jackson.databind.node.MissingNode;
  * @param undoesFile whether all of the file is retracted. A single row that retracts may well be followed by a new void
  */
 record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile) {
-    private static final int NOT_FOUND = 404;
+    private static final String NOT_FOUND = "not_found";
     private static final String RULE_AUTHOR = "rule:";
 
     /**
@@ -122,13 +123,33 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
         if (isAnothers(story, row)) {
             return List.of();
         }
-        return story.path("verdicts")
-                .valueStream()
-                .filter(FormerVoids::isVoid)
+        return givenVoids(story)
                 .filter(verdict -> hasIdFrom(ids, verdict) || hasIdFrom(ids.under(authorOf(verdict)), verdict))
                 .filter(verdict -> fitsAdvertiser(row, verdict))
                 .filter(verdict -> isOnClickOf(story, verdict))
                 .toList();
+    }
+
+    /**
+     * One void for each verdict id: the one that a retraction would withdraw, or else the first. A repeat names no
+     * click, so it says nothing of where its id's void is.
+     */
+    private static Stream<JsonNode> givenVoids(JsonNode story) {
+        return story
+                .path("verdicts")
+                .valueStream()
+                .filter(FormerVoids::isVoid)
+                .collect(Collectors.toMap(
+                        FormerVoids::idOf,
+                        verdict -> verdict,
+                        (earlier, later) -> tookEffectOrWaited(later) ? later : earlier,
+                        LinkedHashMap::new))
+                .values()
+                .stream();
+    }
+
+    private static boolean tookEffectOrWaited(JsonNode verdict) {
+        return hasWaited(verdict) || verdict.required("status").asString().equals("accepted");
     }
 
     private static boolean hasIdFrom(VerdictIds ids, JsonNode verdict) {
@@ -137,9 +158,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
 
     /** A row whose void has found a click means that click, whichever its id and time would name now. */
     private JsonNode storyOfClickOf(Verdict row, JsonNode story) {
-        JsonNode own = story.path("verdicts")
-                .valueStream()
-                .filter(verdict -> isVoid(verdict) && idOf(verdict).equals(row.verdictId()))
+        JsonNode own = givenVoids(story)
+                .filter(verdict -> idOf(verdict).equals(row.verdictId()))
                 .findFirst()
                 .orElse(null);
         if (own == null || isOnClickOf(story, own)) {
@@ -160,10 +180,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
         return timeOf(story) != null
                 && !story.required("void").asBoolean()
                 && !isAnothers(story, row)
-                && story.path("verdicts")
-                        .valueStream()
-                        .filter(verdict -> isVoid(verdict) && idOf(verdict).equals(row.verdictId()))
-                        .limit(1)
+                && givenVoids(story)
+                        .filter(verdict -> idOf(verdict).equals(row.verdictId()))
                         .noneMatch(verdict -> isOnClickOf(story, verdict));
     }
 
@@ -225,7 +243,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
             return client.get("/v1/clicks?click_id=" + URLEncoder.encode(clickId, UTF_8)
                     + (eventTime == null ? "" : "&event_time=" + eventTime.toEpochMilli()));
         } catch (ApiException failure) {
-            if (failure.status() != NOT_FOUND) {
+            // A proxy's 404 says nothing of the id.
+            if (!NOT_FOUND.equals(failure.code())) {
                 throw failure;
             }
             return MissingNode.getInstance();
