@@ -106,6 +106,9 @@ final class CsvRows implements RowSource {
         }
         RowText rest = new RowText(text);
         while (!readToABrokenRow(rest, above, listener)) {
+            if (HiddenHeaders.mayBeIn(rest.firstLine(), header)) {
+                throw twoReadings();
+            }
             listener.badRow(
                     line++,
                     "a quote (\") is not closed at the end of its value; double the quotes within a value, and put it in quotes");
@@ -141,6 +144,8 @@ final class CsvRows implements RowSource {
                 }
                 if (isHeader(values)) {
                     header = CsvHeader.of(values, fields, line);
+                } else if (mayHideAHeader(values)) {
+                    throw twoReadings();
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
                     if (header.clickIdColumn() < values.size()) {
                         above.compareWith(values.get(header.clickIdColumn()));
@@ -202,11 +207,22 @@ final class CsvRows implements RowSource {
                 && read.stream().noneMatch(CsvRows::isEmpty);
         // Where other columns are required, such a header is refused for lacking them.
         if (mayBeOne && read.size() > 1 && fields.required.size() == 1) {
-            throw new IOException(
-                    "line " + line + " may be a header with other columns, or a row whose id is " + values.get(at)
-                            + ", so the lines below it have two readings; delete it, or give them a file of their own");
+            throw twoReadings();
         }
         return mayBeOne;
+    }
+
+    private boolean mayHideAHeader(List<String> values) {
+        return HiddenHeaders.mayBeIn(values, header, fields)
+                || IntStream.range(0, values.size())
+                        .anyMatch(column -> swallowsRows(column, values.get(column))
+                                && HiddenHeaders.mayBeIn(values.get(column), header));
+    }
+
+    private IOException twoReadings() {
+        return new IOException("line " + line + " may be a header with other columns, or a row that has run into one,"
+                + " so nothing from there on was read; give the lines from that header on a file of their own, or if"
+                + " it is a row, mend it, and put an apostrophe (') before a value that says click_id");
     }
 
     private void hand(List<String> values, Listener listener) {

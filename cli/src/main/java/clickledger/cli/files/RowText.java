@@ -40,6 +40,20 @@ final class RowText extends Reader {
         }
     }
 
+    /** Of the present row. */
+    String firstLine() throws IOException {
+        int length = 0;
+        while (rowStart + length < kept.length() || readMore()) {
+            char next = kept.charAt(rowStart + length);
+            // A row may start between the two characters of a line end.
+            if (length > 0 && (next == '\r' || next == '\n')) {
+                break;
+            }
+            length++;
+        }
+        return kept.substring(rowStart, rowStart + length);
+    }
+
     /** Reading goes on at the start of the present row. */
     void rewind() throws IOException {
         if (afterCarriageReturn && (rowStart < kept.length() || readMore()) && kept.charAt(rowStart) == '\n') {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -350,6 +351,62 @@ class FileReadingTest {
         assertThat(run("void", rows, UTF_8)).isNotZero();
         assertThat(err.toString()).contains("line 3 may be a header");
         assertThat(out.toString()).doesNotContain("\"b\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "click_id,copy_of\na,b\ncopy_of,click_id\nc,d",
+                "click_id,copy_of\na,b\n2nd_id,Click ID\nc,d",
+                "click_id,copy_of\na,b\ncopy_of;click_id\nc,1;d",
+                "click_id\na\ncopy_of;click_id\nc;d",
+                "click_id,reason,copy_of\na,bot,b\nreason,1st_seen,click_id\nc,1,d",
+                "click_id,advertiser_id\na,17\nClick ID,campaign\nc,4211",
+                "click_id,copy_of\na,b\ne,fcopy_of,click_id\nc,d",
+                "click_id,copy_of\r\na,b\r\ne,\"f\"copy_of,click_id\r\nc,d",
+                "click_id,copy_of\na,b\n\"e\",\"f\"\"copy_of\",\"click_id\"\nc,d",
+                "click_id,copy_of\na,b\ne,\"f\ncopy_of,click_id\ng,h\"\nc,d"
+            })
+    void noRowBelowADoubtfulHeaderIsRead(String rows) throws IOException {
+        assertThat(run("void", rows, UTF_8)).isOne();
+        assertThat(printed("click_id")).containsExactly("a");
+        assertThat(err.toString()).contains("line 3 may be a header");
+    }
+
+    @Test
+    void aFileThatIsCutAnywhereAndJoinedToAnotherBillsNobodyElse() throws IOException {
+        String row = "a,17,4211,1799150403000,250000,\"pub, 88\"";
+        List<String> names = List.of(HEADER.strip().split(","));
+        List<String> values = List.of("b", "17", "4211", "1799150403000", "250000", "88");
+        Random random = new Random(3);
+        for (int join = 0; join < 200; join++) {
+            List<Integer> order = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
+            Collections.shuffle(order, random);
+            String rows = HEADER
+                    + row.substring(0, random.nextInt(row.length() + 1))
+                    + String.join(",", order.stream().map(names::get).toList()) + "\n"
+                    + String.join(",", order.stream().map(values::get).toList());
+            out.getBuffer().setLength(0);
+
+            run("import", rows, UTF_8);
+
+            assertThat(out.toString().lines())
+                    .as(rows)
+                    .allMatch(click -> click.contains("\"b\",\"advertiser_id\":17,\"ad_id\":4211,"));
+        }
+    }
+
+    @Test
+    void aRowMayMentionTheClickId() throws IOException {
+        String rows = """
+                click_id,reason,sub_id,advertiser_id
+                a,repeated click_id,,
+                b,bot,{click_id},
+                c,bot,'click_id,
+                d,bot,click_id,17
+                """;
+        assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).containsExactly("a", "b", "c", "d");
     }
 
     @Test

@@ -1,0 +1,83 @@
+package clickledger.cli.files;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the lines of a CSV file that were not taken for a header, and yet may be one or hold one. The lines below them
+ * have two readings. Every header names the click id, so a line that doesn't is never in doubt.
+ */
+final class HiddenHeaders {
+    /** It may start anywhere, since a file with no last line end runs into the next one's header. */
+    private static final Pattern NAME_ENDS_A_VALUE =
+            Pattern.compile("(?i)click[ _.-]?id\"?[ \"]*(?:[,;\t|\r\n]|\\z)");
+
+    private static final Pattern ANY_SEPARATOR = Pattern.compile("[,;\t|]");
+    private static final Pattern MACRO_OR_GUARDED = Pattern.compile("(?s)(?:['\\[{<%$(]|__).*");
+
+    /** What no column is called: a number, a time or an action. */
+    private static final Pattern NO_NAME = Pattern.compile("(?i)[+-]?\\d[\\d\\h.,:/TZ+-]*|void|retract");
+
+    private HiddenHeaders() {}
+
+    /** For text that is no sound row. */
+    static boolean mayBeIn(String text, CsvHeader header) {
+        return NAME_ENDS_A_VALUE.matcher(text).find() || text.contains(header.clickIdName());
+    }
+
+    static boolean mayBeIn(List<String> values, CsvHeader header, WantedFields fields) {
+        if (values.size() == 1 && hasOtherSeparator(values.getFirst())) {
+            return true;
+        }
+        if (values.stream().noneMatch(value -> value.indexOf('k') >= 0 || value.indexOf('K') >= 0)) {
+            return false;
+        }
+        if (values.stream().anyMatch(value -> NAME_ENDS_A_VALUE.matcher(value).find())
+                && (!fits(values, header) || otherFieldsNamed(values, fields) > 1)) {
+            return true;
+        }
+        return !hasData(values, header)
+                && IntStream.range(0, values.size())
+                        .anyMatch(column ->
+                                isName(values.get(column), header) && !leavesColumnsAsTheyAre(column, values, header));
+    }
+
+    private static boolean hasOtherSeparator(String line) {
+        String[] names = ANY_SEPARATOR.split(line, -1);
+        return names.length > 1 && Arrays.stream(names).anyMatch(WantedFields::namesClickId);
+    }
+
+    private static boolean fits(List<String> values, CsvHeader header) {
+        return values.size() >= header.namedWidth()
+                && values.stream().skip(header.namedWidth()).allMatch(String::isBlank);
+    }
+
+    private static long otherFieldsNamed(List<String> values, WantedFields fields) {
+        return values.stream()
+                .filter(value -> !WantedFields.namesClickId(value) && fields.named(value) != null)
+                .count();
+    }
+
+    /** An id could be any column's name, so it doesn't count. */
+    private static boolean hasData(List<String> values, CsvHeader header) {
+        return header.columns().values().stream()
+                .filter(column -> column != header.clickIdColumn() && column < values.size())
+                .map(values::get)
+                .anyMatch(NO_NAME.asMatchPredicate());
+    }
+
+    private static boolean isName(String value, CsvHeader header) {
+        return WantedFields.namesClickId(value)
+                && (value.equals(header.clickIdName())
+                        || !MACRO_OR_GUARDED.matcher(value).matches());
+    }
+
+    /** Whether the rows below read the same, be this a header or a row. */
+    private static boolean leavesColumnsAsTheyAre(int column, List<String> values, CsvHeader header) {
+        return column == header.clickIdColumn()
+                && (header.columns().size() == 1
+                        || values.stream().filter(value -> !value.isBlank()).count() == 1);
+    }
+}
