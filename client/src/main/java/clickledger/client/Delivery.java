@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. If a proxy finds it too large,
- * it goes in parts, one after another, which keeps the order of each click id.
+ * Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. If it is too large for
+ * a proxy or a slow link, it goes in parts, one after another, which keeps the order of each click id.
  */
 final class Delivery extends Retried<BatchResult> {
     /** Nodes answer every write within 5 s of its last byte. */
@@ -126,10 +126,10 @@ final class Delivery extends Retried<BatchResult> {
                         .filter(position -> outcomes[position].status() == Status.RETRY)
                         .forEach(position -> putOff.add(batch.clickIdAt(position)));
             }
-        } else if (mayPass) {
-            setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
-        } else if (status == 413 && sent.length > 1) {
+        } else if ((status == 413 || status == 408) && sent.length > 1) {
             itemsAtOnce = sent.length / 2;
+            setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
+        } else if (mayPass) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
         } else {
             throw status / 100 == 2 ? ApiException.notFromANode(response, "results") : ApiException.of(response);

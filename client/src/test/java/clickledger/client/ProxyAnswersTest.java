@@ -61,13 +61,14 @@ class ProxyAnswersTest {
         }
     }
 
-    @Test
-    void aBatchThatIsTooLargeForAProxyGoesInPartsAndInOrder() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {413, 408})
+    void aBatchThatIsTooLargeForAProxyOrALinkGoesInPartsAndInOrder(int status) throws IOException {
         List<String> ids = IntStream.range(0, 7).mapToObj(id -> "c" + id).toList();
         List<String> passed = new CopyOnWriteArrayList<>();
         try (StubNode proxy = new StubNode(request -> {
                     if (request.clickIds().size() > 3) {
-                        return new Answer(413, "<html>Request Entity Too Large");
+                        return new Answer(status, "<html>Request Entity Too Large");
                     }
                     if (requests.getAndIncrement() == 1) {
                         return new Answer(502, "<html>Bad Gateway");

@@ -13,6 +13,7 @@ import clickledger.storage.disk.Descriptors;
 public record HttpLimits(long bodyBytes, long answerBytes, int connections, long slowMs, long idleMs) {
     private static final long MIB = 1 << 20;
     private static final long SLOWEST_BYTES_PER_MS = 128;
+    private static final long SLOWEST_READER_BYTES_PER_MS = 1;
 
     public static HttpLimits forHeap(long heapBytes) {
         return new HttpLimits(
@@ -21,6 +22,11 @@ public record HttpLimits(long bodyBytes, long answerBytes, int connections, long
                 (int) Math.min(Math.clamp(heapBytes / (64 << 10), 1_024, 100_000), Descriptors.FOR_CLIENTS),
                 10_000,
                 300_000);
+    }
+
+    /** A client can send less at once, but it can't always ask for less. So taking part of an answer earns more time. */
+    static long earnedMs(long takenBytes) {
+        return takenBytes / SLOWEST_READER_BYTES_PER_MS;
     }
 
     long allowedMs(long bytes) {

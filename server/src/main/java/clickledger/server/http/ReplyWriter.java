@@ -12,8 +12,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -50,6 +52,7 @@ final class ReplyWriter {
 
     private long untakenBytes;
     private long untakenSinceMs;
+    private long queuedBytesAtCheck;
 
     /** The channel has its encoder already. */
     ReplyWriter(Channel channel) {
@@ -101,8 +104,23 @@ final class ReplyWriter {
         return done;
     }
 
+    /** Asked at intervals. What the client has taken since then earns it time, which it can't save up. */
     boolean isStalled(HttpLimits limits) {
-        return untakenBytes > 0 && Elapsed.nowMs() - untakenSinceMs > limits.allowedMs(untakenBytes);
+        long queuedBytes = untakenBytes == 0 ? 0 : queuedBytesAfterFillingTheSocket();
+        long takenBytes = Math.max(0, queuedBytesAtCheck - queuedBytes);
+        queuedBytesAtCheck = queuedBytes;
+        long nowMs = Elapsed.nowMs();
+        untakenSinceMs = Math.min(nowMs, untakenSinceMs + HttpLimits.earnedMs(takenBytes));
+        return untakenBytes > 0 && nowMs - untakenSinceMs > limits.allowedMs(untakenBytes);
+    }
+
+    /** The kernel asks for more only once a third of its buffer is free, which takes long on a slow link. */
+    private long queuedBytesAfterFillingTheSocket() {
+        if (channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+            socket.forceFlush();
+        }
+        ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+        return queue == null ? 0 : queue.totalPendingWriteBytes() - queue.currentProgress();
     }
 
     private void stream(byte[] piece, Reply.Chunks rest, byte[] end, ChannelPromise done) {

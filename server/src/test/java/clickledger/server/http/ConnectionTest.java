@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.StoreAttempts;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -255,6 +256,24 @@ class ConnectionTest {
         assertThat(piecesMade.get())
                 .as("pieces made for a client that reads none")
                 .isLessThan(5_000);
+    }
+
+    /** It reads for longer than the limit, and too little for the kernel to ask the server for more. */
+    @Test
+    void aClientThatKeepsTakingItsAnswerIsNotCutOff() throws IOException, InterruptedException {
+        start(new HttpLimits(4 << 20, 4 << 20, 100, 5_000, 600_000));
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(64 << 10);
+            socket.connect(cluster.api().address());
+            RawConnection connection = new RawConnection(socket).send(get("/v1/stream?pieces=1000"));
+            for (int sip = 0; sip < 80; sip++) {
+                assertThat(socket.getInputStream().readNBytes(8_000)).hasSize(8_000);
+                Thread.sleep(100);
+            }
+            connection.endOutput();
+
+            assertThat(connection.rest().endsWith("x\r\n0\r\n\r\n")).as("the answer is whole").isTrue();
+        }
     }
 
     @Test
