@@ -11,8 +11,7 @@ import java.util.stream.IntStream;
  */
 final class HiddenHeaders {
     /** It may start anywhere, since a file with no last line end runs into the next one's header. */
-    private static final Pattern NAME_ENDS_A_VALUE =
-            Pattern.compile("(?i)click[ _.-]?id\"?[ \"]*(?:[,;\t|\r\n]|\\z)");
+    private static final Pattern NAME_ENDS_A_VALUE = Pattern.compile("(?i)click[ _.-]?id\"?[ \"]*(?:[,;\t|\r\n]|\\z)");
 
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[,;\t|]");
     private static final Pattern MACRO_OR_GUARDED = Pattern.compile("(?s)(?:['\\[{<%$(]|__).*");

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Only a node can say that an id is unknown. */
 class FormerVoidsTest {
-    private static final Verdict ROW = new Verdict("list", "a", Verdict.Action.RETRACT_IF_FOUND, null, null, null, null);
+    private static final Verdict ROW =
+            new Verdict("list", "a", Verdict.Action.RETRACT_IF_FOUND, null, null, null, null);
 
     @Test
     void aProxysNotFoundIsNoAnswer() {
@@ -35,7 +36,9 @@ class FormerVoidsTest {
             exchange.close();
         });
         server.start();
-        try (ClickLedgerClient client = ClickLedgerClient.to("http://127.0.0.1:" + server.getAddress().getPort()).open()) {
+        try (ClickLedgerClient client = ClickLedgerClient.to(
+                        "http://127.0.0.1:" + server.getAddress().getPort())
+                .open()) {
             return new FormerVoids(client, VerdictIds.named("list"), true).of(ROW);
         } finally {
             server.stop(0);

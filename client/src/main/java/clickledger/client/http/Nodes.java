@@ -114,10 +114,14 @@ public final class Nodes implements AutoCloseable {
         }
     }
 
-    private void watch() {
+    void watch() {
         if (nodes.size() > 1 || nodes.getFirst().hasSeveralAddresses()) {
             boolean anyIsSilent = nodes.stream().anyMatch(NodeEndpoint::isSilent);
-            nodes.forEach(node -> node.watch(anyIsSilent, nodes));
+            try {
+                nodes.forEach(node -> node.watch(anyIsSilent, nodes));
+            } catch (RejectedExecutionException closed) {
+                // A round that was due still runs while the threads end, and nothing is left to watch.
+            }
         }
     }
 

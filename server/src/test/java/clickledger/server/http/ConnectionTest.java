@@ -272,7 +272,9 @@ class ConnectionTest {
             }
             connection.endOutput();
 
-            assertThat(connection.rest().endsWith("x\r\n0\r\n\r\n")).as("the answer is whole").isTrue();
+            assertThat(connection.rest().endsWith("x\r\n0\r\n\r\n"))
+                    .as("the answer is whole")
+                    .isTrue();
         }
     }
 
