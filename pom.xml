@@ -27,7 +27,7 @@
     <project.build.outputTimestamp>2027-01-05T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Records carry packed rows as arrays on purpose. Tests may leave a future behind. -->
-    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone>
+    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:DefaultLocale:ERROR</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=clickledger</nullaway>
     <!-- A module's test classes are spread over one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>
@@ -197,7 +197,7 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone} ${nullaway} -Xep:NullAway:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
+                    <arg>${errorprone} ${nullaway} -Xep:NullAway:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:DefaultLocale:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

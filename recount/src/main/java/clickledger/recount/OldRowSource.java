@@ -32,7 +32,7 @@ interface OldRowSource {
                 return false;
             }
             database.set("rows", archive.carriedTable(file));
-            database.execute("INSERT INTO old_%s SELECT %s, %d FROM ${rows} WHERE hash_of(click_id) IN (FROM suspects)"
+            database.execute("INSERT INTO old_%s SELECT %s, %s FROM ${rows} WHERE hash_of(click_id) IN (FROM suspects)"
                     .formatted(kind.label(), String.join(", ", kind.judgedColumns()), batch));
             return database.number(count) > 0;
         }

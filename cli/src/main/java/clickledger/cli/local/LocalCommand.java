@@ -71,7 +71,7 @@ public final class LocalCommand {
             for (LocalNode node : cluster.nodes()) {
                 String state =
                         node.process().map(process -> "pid " + process.pid()).orElse("down");
-                out.printf("node %d  %s  %s%n", node.id(), node.url(), state);
+                out.printf("node %s  %s  %s%n", node.id(), node.url(), state);
             }
             out.println("token   " + cluster.token());
         }

@@ -78,7 +78,7 @@ public final class InitCommand implements Callable<Integer> {
         }
         ClusterDefinition cluster = founding.definition();
         report.printf(
-                "With %d replicas it survives %s.%n",
+                "With %s replicas it survives %s.%n",
                 cluster.replicas(),
                 Tolerance.of(cluster.spec(), members, cluster.replicas()).inWords());
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());

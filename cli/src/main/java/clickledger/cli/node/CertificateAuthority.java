@@ -76,7 +76,8 @@ final class CertificateAuthority {
 
     /** Writes a new key for a node, its certificate and the authority's into the node's configuration folder. */
     void issue(Path configDir, String host) throws IOException {
-        String bare = host.replaceAll("[\\[\\]]", "");
+        // Clients compare without an address's brackets or a name's final dot.
+        String bare = host.replaceAll("[\\[\\]]|\\.$", "");
         GeneralName name = new GeneralName(IPAddress.isValid(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {

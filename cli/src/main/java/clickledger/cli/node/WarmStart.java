@@ -39,7 +39,7 @@ public record WarmStart(Path file) {
             return Optional.empty();
         }
         StringBuilder build = new StringBuilder(jvmVersion);
-        jars.forEach(jar -> build.append("\n%s %d %d".formatted(jar.getName(), jar.length(), jar.lastModified())));
+        jars.forEach(jar -> build.append("\n%s %s %s".formatted(jar.getName(), jar.length(), jar.lastModified())));
         String key = Sha256.hex(List.of(build.toString().getBytes(UTF_8))).substring(0, KEY_DIGITS);
         return Optional.of(
                 new WarmStart(jars.getFirst().toPath().toAbsolutePath().resolveSibling("node-" + key + SUFFIX)));

@@ -23,8 +23,8 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     /** It stands for the layout of the whole folder. */
     private static final int VERSION = 2;
 
-    private static final Pattern REPLICA_ENTRY =
-            Pattern.compile("(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|log|identity)(\\.[a-z]+)?");
+    private static final Pattern REPLICA_ENTRY = Pattern.compile(
+            "(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|rescued|log|identity)(\\.[a-z]+)?");
 
     public static Optional<DiskLabel> read(Disk data) throws IOException {
         return SmallFile.readUnlessDamaged(data, FILE, VERSION, DiskLabel.class);

@@ -344,6 +344,14 @@ class MarksTest {
     }
 
     @Test
+    void aFolderWithRescuedRowsThatHasLostItsLabelIsStillANodes() throws IOException {
+        b.data.replace("click-0/rescued/1", new byte[1]);
+        b.data.delete(DiskLabel.FILE);
+
+        assertThat(b.restart()).isEqualTo(voter);
+    }
+
+    @Test
     void aFolderThatHoldsABackupOrAnExportIsRefusedUntouched() throws IOException {
         b.data.empty();
         b.data.replace("click-0/attempts-1.parquet", new byte[1]);
