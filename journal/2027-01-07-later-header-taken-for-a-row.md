@@ -9,7 +9,7 @@
 
 **Fix.** `HiddenHeaders` asks of each such line whether it could be a header or hold one, and if so the file ends there. That is a line that
 
-- has a value that names the click id, and no number, time or action in a column that is read;
+- has a value that names the click id, or a first value that ends in that name, and no number, time or action in a column that is read;
 - has a value that ends in that name, and has too few or too many values, or two more names of fields;
 - has the name within a broken quote, or within quotes that swallow rows; or
 - is a header by another separator.
@@ -17,8 +17,5 @@
 Taking such a line for the header lost: it may be a row with an unfilled macro, and a row that has run into a header can't be told from the first column's name.
 
 **Cost.** A file for `void` that has the bare value `click_id` in another column, and no time, advertiser or action, ends at that row until the value has an apostrophe before it.
-
-**Left.** Some lines read exactly like a sound row, and are taken for one: a header in brackets (`[copy_of],[click_id]`) below one without, and a row that was cut within its first value and runs into a header of the same
-width that starts with `click_id` and has at most one more known name.
 
 **Tests.** `FileReadingTest.noRowBelowADoubtfulHeaderIsRead` and `aFileThatIsCutAnywhereAndJoinedToAnotherBillsNobodyElse`. `aRowMayMentionTheClickId` holds the other side.

@@ -40,7 +40,7 @@ final class HiddenHeaders {
         return !hasData(values, header)
                 && IntStream.range(0, values.size())
                         .anyMatch(column ->
-                                isName(values.get(column), header) && !leavesColumnsAsTheyAre(column, values, header));
+                                isName(column, values, header) && !leavesColumnsAsTheyAre(column, values, header));
     }
 
     private static boolean hasOtherSeparator(String line) {
@@ -67,10 +67,19 @@ final class HiddenHeaders {
                 .anyMatch(NO_NAME.asMatchPredicate());
     }
 
-    private static boolean isName(String value, CsvHeader header) {
-        return WantedFields.namesClickId(value)
-                && (value.equals(header.clickIdName())
-                        || !MACRO_OR_GUARDED.matcher(value).matches());
+    /** The first may follow a row that was cut short. Brackets mean a macro, unless they are the line's way of quoting. */
+    private static boolean isName(int column, List<String> values, CsvHeader header) {
+        String value = values.get(column);
+        if (!WantedFields.namesClickId(value)) {
+            return column == 0 && NAME_ENDS_A_VALUE.matcher(value).find();
+        }
+        int idColumn = header.clickIdColumn();
+        return value.equals(header.clickIdName())
+                || !MACRO_OR_GUARDED.matcher(value).matches()
+                || (column != idColumn
+                        && idColumn < values.size()
+                        && value.startsWith("[")
+                        && values.get(idColumn).startsWith("["));
     }
 
     /** Whether the rows below read the same, be this a header or a row. */

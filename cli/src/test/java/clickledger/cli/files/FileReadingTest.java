@@ -360,6 +360,8 @@ class FileReadingTest {
                 "click_id,copy_of\na,b\n2nd_id,Click ID\nc,d",
                 "click_id,copy_of\na,b\ncopy_of;click_id\nc,1;d",
                 "click_id\na\ncopy_of;click_id\nc;d",
+                "click_id,copy_of\na,b\n[copy_of],[click_id]\nc,d",
+                "copy_of,click_id\nb,a\neclick_id,copy_of\nc,d",
                 "click_id,reason,copy_of\na,bot,b\nreason,1st_seen,click_id\nc,1,d",
                 "click_id,advertiser_id\na,17\nClick ID,campaign\nc,4211",
                 "click_id,copy_of\na,b\ne,fcopy_of,click_id\nc,d",
