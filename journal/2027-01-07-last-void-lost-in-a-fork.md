@@ -1,22 +1,24 @@
-# A fork lost a confirmed void with no time, if it was the last entry
+# A fork loses a confirmed void with no time, if it is the last entry (open)
 
 **Found by** an independent reading of the changed tests, made by a model. A test's expectation had been changed from one billed click to two.
 
-**How it showed.** A void with no `event_time` is confirmed, and is the last entry of a history that loses a fork. Its holder returns when the click has left the horizon.
-The void was left out, so the click stayed billed. It was shown on one shard in a test, and not on a cluster.
+**How it shows.** A void with no `event_time` is confirmed, and is the last entry of a history that loses a fork. Its holder returns when the click has left the horizon.
+The void is left out, so the click stays billed. Sending the void again with the click's time mends that. It was shown on one shard in a test, and not on a cluster.
 
-**Cause.** A replica can't tell whether the last entry that it drops was committed. Such a void needs its click's time to find it, and `RescuedWrites` added one only to a void that was known to have been committed.
+**Cause.** A replica can't tell whether the last entry that it drops was committed. Such a void needs its click's time to find it, and `RescuedWrites` adds one only to a void that is known to have been committed.
 
-**What failed first.** Just giving it the time harms a client after an ordinary failover: its void is answered `unknown`, is rescued with a time, and the unchanged retry is rejected for having another time.
-The repeat of a committed void was rejected like that all along.
+**What was tried.** Every such void [once got the time](2027-01-07-void-stored-behind-its-undo.md). An ordinary failover then archived a row that nobody had sent, so that was narrowed, which brought this bug.
 
-**Fix.** Every such void gets the time, and the shard first notes that it gave it, as it notes a retraction that missed. A void with no time that repeats a noted one gets the same time before it is stored, and so is a plain duplicate.
-It waits for a rescued lot that is on its way to the log. The rules of counting, the recount and the formats are unchanged.
+Giving it the time was tried again, to see whether only the simulation's check stands against it. The test below then passes, but a client is harmed after an ordinary failover:
+a void is answered `unknown`, is rescued with a time in the last ten minutes of its click's horizon, and its unchanged retry is rejected for having another time. So it was left out.
 
-**The option that lost.** A new version of the rules, for voids whose time is not their sender's. The archive would show that, but the recount, the model and the manual's SQL would all change for one answer.
+The third attempt cured that retry: the shard noted that it had given the time, and gave it to the retry too. It was undone for two faults that the independent check of the fix, made by a model, showed on real nodes:
 
-**Cost.** After an ordinary failover too, the archive may hold a void with a time that its sender didn't give. The simulation's audit demanded that every row be as sent. It now takes a void for its sender's if only
-the time was added, and that is the time of a valid attempt of its id which had at most ten minutes of its horizon left. A void with no time takes one more lookup only if its key is held with a time.
-The note is not in the archive, so a repeat is rejected again once the verdict store has been rebuilt from that. The void stands all the same.
+- After an ordinary crash the archive held a void with a time that nobody had sent. That breaks `ONLY_SENT_IS_STORED`, and the simulation's audit had been loosened for it. No replica can tell that crash from the fork.
+- Voids with no time now waited for rescues. A rescued one whose lookup went stale, at `clock --confirm` after a power cut, was looked up again and waited for itself. The shard then refused every verdict, in 3 rounds of 9.
+  Letting the second lookup keep its turn cured this one in a unit test.
 
-**Tests.** In `SalvageTest`, `alsoIfThatVoidIsTheLastEntry`, `theRepeatOfAVoidThatWasGivenATimeIsADuplicate` and `aVoidThatWasSentWithItsTimeStillNeedsItInARepeat`; and `RescuedVoidRaceTest.aRepeatWithNoTimeFindsTheVoidThatWaitsForItsEntry`.
+**Not tried.** A replica that drops an earlier entry too knows of a fork, and could add the time only then. That would leave the void that is the only lost entry, as in the test.
+For that one, the rules of counting would have to keep the time apart from what a retry is compared with.
+
+**Test.** `SalvageTest.alsoIfThatVoidIsTheLastEntry` is expected to fail.

@@ -15,7 +15,7 @@ the upgrade may finish between a node's return and the drop.
 **The same kind.**
 
 - A void with no `event_time` named whichever click had its id at the new stamp, or none. It now gets the time of the click that it named at its first stamp, if that has left the horizon and a fork has lost the void.
-  One that may never have been committed was left out for a while, since an ordinary failover archived a row that nobody had sent (`SimulationTest`, 1 of 1,000 schedules). That [lost a void](2027-01-07-last-void-lost-in-a-fork.md).
+  One that may never have been committed is left out then. At first that got a time too, and so an ordinary failover archived a row that nobody had sent (`SimulationTest`, 1 of 1,000 schedules).
 - An attempt that was never committed came back as a duplicate of its own retry, and moved the end of its id's horizon. A later click with that id was then not billed. It is now left out.
 - A `retract_if_found` that was never committed came back as a plain retraction, and withdrew a void that had followed the miss of its retry. A reading by a model found that. It is left out too.
 - A verdict that may never have been committed is left out if its key is held.

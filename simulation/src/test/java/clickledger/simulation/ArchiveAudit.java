@@ -11,17 +11,12 @@ import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
-import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;
-import clickledger.testkit.CountingModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Checks a healed cluster's archive against itself and against what the clients were told. */
 record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
@@ -106,27 +101,10 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
         }
     }
 
-    /** A rescued void with no time, and its repeat, get that of an attempt which has left the horizon or is about to. */
-    private Truth.Judged asSent(Truth.Judged row, Truth truth) {
-        if (row.item() instanceof Verdict verdict
-                && verdict.action() == Verdict.Action.VOID
-                && !writers.sent.contains(verdict)
-                && truth.rows().stream()
-                        .anyMatch(earlier -> earlier.item() instanceof Attempt attempt
-                                && (earlier.status() == ItemStatus.ACCEPTED || earlier.status() == ItemStatus.DUPLICATE)
-                                && attempt.clickId().equals(verdict.clickId())
-                                && Objects.equals(attempt.eventTimeMs(), verdict.eventTimeMs())
-                                && row.stampMs() - earlier.stampMs() >= CountingModel.HORIZON_MS - 600_000)) {
-            return new Truth.Judged(verdict.withEventTime(null), row.stampMs(), row.status());
-        }
-        return row;
-    }
-
     /** A delivery is archived more than once if its router sent it again after losing an answer. */
     private void checkAnswers(List<Truth> truths) {
-        Map<Object, List<Truth.Judged>> archived = truths.stream()
-                .flatMap(truth -> truth.rows().stream().map(row -> asSent(row, truth)))
-                .collect(groupingBy(Truth.Judged::item));
+        Map<Object, List<Truth.Judged>> archived =
+                truths.stream().flatMap(truth -> truth.rows().stream()).collect(groupingBy(Truth.Judged::item));
         for (Truth.Judged told : writers.confirmed) {
             List<Truth.Judged> copies = archived.getOrDefault(told.item(), List.of());
             inspector.check(

@@ -27,10 +27,7 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     @Format("click.log.histories")
     record Histories(long position, List<Rejudged> histories) {}
 
-    /**
-     * Notes retractions that were refused for want of a void, and rescued voids that were given a time for want of one. Each is
-     * named by a hash of its key, so that its repeats fare the same.
-     */
+    /** Notes retractions that were refused for want of a void, each by a hash of its key, so that their repeats are too. */
     @Format(value = "click.log.misses", since = 2)
     record Misses(List<String> names) {}
 

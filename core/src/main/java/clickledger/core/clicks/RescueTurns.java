@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Keeps rescued verdicts from being between their {@link VerdictScreen} and the log at the same time as retractions that may miss,
- * or voids with no time. Each is screened by what has been applied, so neither would see the other.
+ * Keeps rescued verdicts and retractions that may miss from being between their {@link VerdictScreen} and the log at the same
+ * time. Each is screened by what has been applied, so neither would see the other.
  */
 final class RescueTurns {
     private CompletableFuture<?> rescues = CompletableFuture.completedFuture(Done.DONE);
@@ -19,7 +19,7 @@ final class RescueTurns {
     }
 
     /** These don't wait for each other. */
-    CompletableFuture<Stored> afterRescues(Supplier<CompletableFuture<Stored>> screenAndStore) {
+    CompletableFuture<Stored> undo(Supplier<CompletableFuture<Stored>> screenAndStore) {
         return after(rescues, screenAndStore);
     }
 

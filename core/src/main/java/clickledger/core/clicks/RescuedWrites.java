@@ -118,7 +118,8 @@ final class RescuedWrites {
 
     /**
      * Leaves out a void that has been undone by a retraction which could not find it. A void with no time gets that of its
-     * click, if it would not find it without. That is noted first, so that its sender's repeat is not rejected for lacking the time.
+     * click, if it would not find it without. That is for one which a fork has lost; if it may never have been committed, it is
+     * left out.
      */
     CompletableFuture<Stored> store(RescuedVerdicts request) {
         List<RescuedVerdicts.Row> rows = request.rows();
@@ -126,7 +127,7 @@ final class RescuedWrites {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < rows.size(); place++) {
                         RescuedVerdicts.Row row = rows.get(place);
-                        if (row.verdict().isVoidWithNoTime()) {
+                        if (row.isVoid() && row.verdict().eventTimeMs() == null) {
                             long toMs = Math.min(row.stampMs() + ClickRules.VOID_WAIT_MS, leavingMs(nowMs));
                             seekers.put(place, new Nearest(row.verdict().clickId(), row.stampMs(), toMs));
                         }
@@ -135,21 +136,20 @@ final class RescuedWrites {
                 })
                 .thenCompose(found -> {
                     Verdicts.Outlook stored = machine.verdictOutlook();
-                    List<Integer> kept =
-                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
-                    List<Verdict> verdicts = new ArrayList<>();
-                    List<String> notes = new ArrayList<>();
-                    for (int place : kept) {
-                        Verdict verdict = rows.get(place).verdict();
-                        StoredAttempt named = found.get(place);
-                        if (named != null && !stored.of(verdict.clickId()).holdsKey(verdict)) {
-                            verdict = withTimeOf(named, verdict);
-                            notes.add(Verdicts.givenTimeName(verdict));
-                        }
-                        verdicts.add(verdict);
-                    }
-                    CompletableFuture<?> noted =
-                            notes.isEmpty() ? nothing() : context.log(new ClickEntry.Misses(notes));
+                    List<Integer> kept = places(
+                            rows.size(),
+                            place -> !isUndone(rows.get(place), request.committed(), stored)
+                                    && (request.committed() || !found.containsKey(place)));
+                    List<Verdict> verdicts = kept.stream()
+                            .map(place -> {
+                                Verdict verdict = rows.get(place).verdict();
+                                StoredAttempt named = found.get(place);
+                                return named == null
+                                                || stored.of(verdict.clickId()).holdsKey(verdict)
+                                        ? verdict
+                                        : withTimeOf(named, verdict);
+                            })
+                            .toList();
                     IntPredicate isUndoneSince =
                             place -> isUndone(rows.get(kept.get(place)), request.committed(), machine.verdictOutlook());
                     return answer(
@@ -157,9 +157,9 @@ final class RescuedWrites {
                             kept,
                             kept.isEmpty()
                                     ? nothing()
-                                    : noted.thenCompose(_ -> writes.store(
+                                    : writes.store(
                                             new StoreVerdicts(verdicts, List.of(), !request.committed()),
-                                            isUndoneSince)));
+                                            isUndoneSince));
                 });
     }
 

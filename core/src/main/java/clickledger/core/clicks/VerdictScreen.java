@@ -44,7 +44,7 @@ final class VerdictScreen {
             QueuedWaits queued,
             boolean notesMisses) {
         stampMs = found.stampMs();
-        List<Verdict> verdicts = new ArrayList<>(request.verdicts());
+        List<Verdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
         Set<Integer> onlyIfFound = Set.copyOf(request.onlyIfFound());
         // One id after another, so that only one history is in memory.
@@ -54,8 +54,7 @@ final class VerdictScreen {
         placesById.forEach((clickId, places) -> {
             Verdicts.Rehearsal id = stored.of(clickId);
             for (int place : places) {
-                Verdict verdict = id.asRescued(verdicts.get(place), Writes.VerdictGroup.FRESH_MS);
-                verdicts.set(place, verdict);
+                Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
                 boolean wouldWait = wouldWait(id, verdict, ofVerdict);
                 if (isUndone.test(place)

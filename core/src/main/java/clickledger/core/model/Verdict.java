@@ -34,15 +34,6 @@ public record Verdict(
         this(verdictId, clickId, action, reason, eventTimeMs, author, null, null, ClickRules.VERSION);
     }
 
-    public Verdict withEventTime(@Nullable Long timeMs) {
-        return new Verdict(
-                verdictId, clickId, action, reason, timeMs, author, advertiserId, publicReason, rulesVersion);
-    }
-
-    public boolean isVoidWithNoTime() {
-        return action == Action.VOID && eventTimeMs == null;
-    }
-
     /** A retraction withdraws the void that has the same verdict id and click id. */
     public enum Action {
         VOID,

@@ -12,7 +12,6 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,22 +60,6 @@ class RescuedVoidRaceTest {
         assertThat(LoneShard.statuses(shard.call(UNDO))).containsExactly(ItemStatus.ACCEPTED);
         assertThat(LoneShard.statuses(shard.await(rescue))).containsExactly(ItemStatus.ACCEPTED);
         assertThat(shard.netClicks()).as("billable clicks after the undo").isOne();
-    }
-
-    @Test
-    void aRepeatWithNoTimeFindsTheVoidThatWaitsForItsEntry() {
-        Verdict lost = new Verdict("v", "c", Verdict.Action.VOID, null, null, "ann");
-        shard.store(new Attempt("c", 1, 1, START_MS, 5, null));
-        shard.advanceTo(START_MS + 3 * DAY_MS);
-        // The next entry lingers after this one.
-        shard.advanceTo(START_MS + 3 * DAY_MS + 1);
-        CompletableFuture<Stored> rescue =
-                shard.send(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(lost, START_MS)), false));
-        shard.loop().run(0);
-        assertThat(rescue).isNotDone();
-
-        assertThat(shard.store(lost)).containsExactly(ItemStatus.DUPLICATE);
-        assertThat(shard.netClicks()).isZero();
     }
 
     /** The rescue's own search ends, and the lookup of the void's click is held. */

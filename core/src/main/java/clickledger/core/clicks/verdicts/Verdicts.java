@@ -101,26 +101,6 @@ public final class Verdicts {
             misses.add(missName(retraction));
         }
 
-        /**
-         * Gives a void with no time the one that a rescue gave to the void which it repeats, if that holds its key for so long
-         * from now. The note of that is then renewed, like the key.
-         */
-        public Verdict asRescued(Verdict verdict, long durationMs) {
-            if (!verdict.isVoidWithNoTime()) {
-                return verdict;
-            }
-            VerdictKey key = keyOf(verdict);
-            if (key.eventTimeMs == null || !key.holdsVoidAt(stampMs + durationMs)) {
-                return verdict;
-            }
-            Verdict timed = verdict.withEventTime(key.eventTimeMs);
-            if (load(givenTimeName(timed), stampMs).keys.isEmpty()) {
-                return verdict;
-            }
-            misses.add(givenTimeName(timed));
-            return timed;
-        }
-
         /** For {@link Verdicts#noteMisses}. */
         public Set<String> assumedMisses() {
             return misses;
@@ -272,11 +252,6 @@ public final class Verdicts {
 
     private static String missName(Verdict retraction) {
         return nameApart("missed " + VerdictKey.idOf(retraction.verdictId()) + retraction.clickId());
-    }
-
-    /** For {@link #noteMisses}: the void was sent with no time. */
-    public static String givenTimeName(Verdict timed) {
-        return nameApart("timed " + timed.eventTimeMs() + " " + VerdictKey.idOf(timed.verdictId()) + timed.clickId());
     }
 
     /** A shed key or a miss is stored as the history of a name that no click id can have. */
