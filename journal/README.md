@@ -28,18 +28,22 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The advised `--verdict-id` could not be pasted](2027-01-07-advised-stem-not-quoted.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
 - [The simulation audited before a rescue had ended](2027-01-07-audit-before-the-rescue.md)
+- [The audit line of a retraction didn't name the rule](2027-01-07-audit-line-of-a-retraction.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [The pull made a backlog too old (K9)](2027-01-07-backlog-lost-to-the-pull.md)
 - [A backup claimed to be complete into the future (K5)](2027-01-07-backup-claims-the-future.md)
 - [Backups of an empty cluster pruned the last good snapshot](2027-01-07-backup-of-a-second-founding.md)
 - [A backup waited for one sick node at every file](2027-01-07-backup-waits-for-a-sick-node.md)
 - [A batch that was too large for a proxy was never sent](2027-01-07-batch-too-large-for-a-proxy.md)
-- [A leader's wrong value is shown until it is mended](2027-01-07-believed-leader.md)
+- [A batch that got a 408 was sent again whole](2027-01-07-batch-too-slow-sent-whole.md)
+- [A leader's wrong value was shown until it was mended](2027-01-07-believed-leader.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
 - [The console took the billing zone's rules from the browser](2027-01-07-browsers-zone-rules.md)
 - [A rule's range split a burst](2027-01-07-burst-split-by-range.md)
 - [A replica gave up on a carried file in silence (L6)](2027-01-07-carried-file-given-up.md)
+- [The census went on listing files that the scrubber had fetched](2027-01-07-census-lists-a-fetched-file.md)
 - [A node that no client could reach said nothing (K68)](2027-01-07-certificate-unusable.md)
+- [Closing the Java client could print an uncaught exception](2027-01-07-check-after-close.md)
 - [The simulation's check of checkpoints didn't know that a copy's wait ends](2027-01-07-check-ignores-a-copys-wait.md)
 - [A copy did without a file whose holder was only away](2027-01-07-checkpoint-lacks-a-file.md)
 - [A node whose clock was years off was shut out by TLS (K38)](2027-01-07-clock-years-off.md)
@@ -60,13 +64,17 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A day moved into the bare mount point of a cold disk that was away](2027-01-07-day-moves-under-the-mount.md)
 - [One shard that waited for a dead node held up the others' moves](2027-01-07-dead-node-holds-the-turn.md)
 - [A new leader counted the dead (K2)](2027-01-07-dead-voters-counted.md)
+- [A mended locator that was lost on every replica was never made again (H8)](2027-01-07-derived-files-lost-everywhere.md)
 - [The API's description was wrong, and `local up` returned too early](2027-01-07-description-and-local-up.md)
+- [`verify` failed under an Arabic or Persian locale](2027-01-07-digits-of-the-locale.md)
+- [A wrong file with the right CRC-32C stayed (W8, D4)](2027-01-07-disguised-file.md)
 - [A replica that kept failing never copied another's state](2027-01-07-doubted-replica-never-copies.md)
 - [A download made its own health check late, and was restarted for ever](2027-01-07-download-restarted-for-ever.md)
-- [A drained replica fills its disk with a copy, and never goes](2027-01-07-drained-replica-fills-its-disk.md)
-- [A drained witness that is low on disk deletes a fork's only copy](2027-01-07-drained-witness-low-on-disk.md)
+- [A drained replica filled its disk with a copy, and never went](2027-01-07-drained-replica-fills-its-disk.md)
+- [A drained witness that was low on disk deleted a fork's only copy](2027-01-07-drained-witness-low-on-disk.md)
 - [The console saved the end mark in a CSV file](2027-01-07-end-mark-in-the-consoles-file.md)
 - [Sound nodes ran out of heap while another rebuilt (K42)](2027-01-07-entries-fill-the-heap.md)
+- [A plain stop was logged with errors](2027-01-07-errors-at-a-plain-stop.md)
 - [The manual's senders believed a proxy (K19, M10)](2027-01-07-examples-believed-a-proxy.md)
 - [`export` asked one damaged replica seven times](2027-01-07-export-from-one-replica.md)
 - [A replica that kept failing never found a newer checkpoint](2027-01-07-failing-replica-finds-no-newer-checkpoint.md)
@@ -81,18 +89,20 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A `void` file that is sent again under a new token voids its clicks twice](2027-01-07-file-under-a-new-token.md)
 - [A sealed day's conflicts waited for one stale replica](2027-01-07-findings-from-a-stale-replica.md)
 - [After a fork, a follower that had every entry stayed not ready](2027-01-07-follower-chases-a-lost-entry.md)
+- [`verify` passed a forged page index (S7)](2027-01-07-forged-page-index.md)
 - [The client tried each connection that a firewall had forgotten](2027-01-07-forgotten-idle-connections.md)
 - [After a fork, a rescued duplicate was billed as a second click](2027-01-07-fork-bills-a-duplicate.md)
 - [After a fork, clicks that are over a day old are not billed (open)](2027-01-07-fork-clicks-too-old.md)
 - [After a fork, a node ignored later changes of tokens](2027-01-07-fork-token-cache.md)
 - [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
 - [A fork's losing side was deleted if its node had been drained](2027-01-07-fork-witness-drained.md)
-- [A founder that is lost before the founding ends leaves a cluster that is never founded (H13, open)](2027-01-07-founder-lost-before-the-founding.md)
+- [A founder that was lost before the founding ended left a cluster that was never founded (H13)](2027-01-07-founder-lost-before-the-founding.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
 - [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
 - [`gap` named none of the days that a leap had invoiced (K21)](2027-01-07-gap-after-a-leap.md)
 - [On a German machine, an unreadable log was never replaced (K51)](2027-01-07-german-disk-error.md)
 - [An emptied node was healthy before it had its archive again](2027-01-07-healthy-without-its-archive.md)
+- [A host with a final dot got a certificate that the commands refused](2027-01-07-host-with-a-final-dot.md)
 - [One hung disk blocked another node's drain](2027-01-07-hung-disk-blocks-a-drain.md)
 - [A node whose disk hung went on honouring revoked tokens](2027-01-07-hung-disk-keeps-tokens-alive.md)
 - [A log that hung froze its node, which still said ready](2027-01-07-hung-log-freezes-the-node.md)
@@ -102,6 +112,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
 - [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
+- [Rows below a later CSV header were read by the old columns](2027-01-07-later-header-taken-for-a-row.md)
 - [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
 - [A ledger leader that alone couldn't write its statement held the seal](2027-01-07-leader-without-its-statement.md)
 - [Two leads on the cluster time](2027-01-07-leads-on-time.md)
@@ -121,7 +132,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Errors in the manual on files and operations (M5, M6, M11 to M20, M22)](2027-01-07-manual-errors-on-files-and-operations.md)
 - [Unfinished heads ended a node](2027-01-07-many-headers.md)
 - [32 rules that applied at once ended a small node](2027-01-07-many-rules-at-once.md)
-- [Sound replicas report a mend against a seal that is about to be withdrawn](2027-01-07-mend-against-a-stale-seal.md)
+- [Sound replicas reported a mend against a seal that was about to be withdrawn](2027-01-07-mend-against-a-stale-seal.md)
 - [A mend replaced a right history with a wrong one](2027-01-07-mends-of-right-histories.md)
 - [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [From seven nodes on, a minority stopped shards (K71)](2027-01-07-minority-of-seven.md)
@@ -136,41 +147,52 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The runbook for lost disks had no folder for a replaced or added node](2027-01-07-no-folder-for-a-lost-machine.md)
 - [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
 - [An old `clock` file won over a newer one](2027-01-07-old-clock-file-wins.md)
+- [An old disk that no mark shows (L5, D8, T2)](2027-01-07-old-disk-that-no-mark-shows.md)
+- [After the upgrade from 0.2.0, an old machine that had voted since was believed (L5)](2027-01-07-old-mark-of-a-later-ballot.md)
 - [A new cluster took an old one's files beside the configuration (K39)](2027-01-07-old-node-files.md)
 - [Many old voids of unknown ids were never confirmed](2027-01-07-old-voids-never-confirmed.md)
+- [A repaired file hid a change of `cold.dir`](2027-01-07-oldest-file-hides-a-new-cold-dir.md)
 - [One shard without a leader took every node from the load balancer (M1)](2027-01-07-one-shard-unlists-all-nodes.md)
 - [The wait for one file used up the wait for the next](2027-01-07-one-wait-for-all-files.md)
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
+- [How each lead ended](2027-01-07-other-leads.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
 - [A file that retracted its own voids reported them as bad rows](2027-01-07-own-retraction-makes-a-bad-row.md)
 - [A page that was damaged on every replica stopped the shard at each retry (H7)](2027-01-07-page-damaged-everywhere.md)
 - [A part that could not be opened kept its replica from starting (H12)](2027-01-07-part-that-may-not-be-opened.md)
 - [A path was taken for SQL's names, and a full disk was known only in English](2027-01-07-paths-and-errors-in-sql.md)
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
+- [`void` took a proxy's 404 for an unknown id](2027-01-07-proxys-404-taken-for-an-unknown-id.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
+- [A publish read old runs that it didn't need](2027-01-07-publish-reads-cold-runs.md)
 - [A passing read error made `backup` delete sound snapshots](2027-01-07-read-error-deletes-snapshots.md)
-- [A node that returns from a fork is ready before its clicks are stored again (open)](2027-01-07-ready-before-the-rescue.md)
+- [A node that returned from a fork was ready before its clicks were stored again](2027-01-07-ready-before-the-rescue.md)
 - [A node that was cut off from one shard's leader stayed ready](2027-01-07-ready-though-cut-off.md)
 - [A reason with a comma and a second line was refused](2027-01-07-reason-of-two-lines.md)
 - [A field `received_at` switched off the checks of ids](2027-01-07-received-at-skipped-id-checks.md)
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [A refused `nodes remove` removed a node](2027-01-07-refused-remove.md)
-- [A revocation that found no token was rescued, and hit a later one](2027-01-07-refused-revocation-rescued.md)
+- [A revocation that was refused was rescued](2027-01-07-refused-revocation-rescued.md)
 - [A missing archive file left the status when its day was closed](2027-01-07-relisted-file.md)
 - [The rule on zones refused a removal of several nodes halfway](2027-01-07-removal-refused-halfway.md)
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
 - [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
+- [`void --retract` of one click reinstated an earlier click with its id](2027-01-07-repeat-taken-for-a-void.md)
 - [`nodes replace` returned before the machine held anything (K6)](2027-01-07-replace-returned-early.md)
 - [A source with U+FFFD was stored, but the commands refused it](2027-01-07-replacement-character.md)
 - [`retract_if_found` was stored with no void there (K56)](2027-01-07-request-equals-its-items.md)
 - [Rescued verdicts with long reasons blocked all later rescues](2027-01-07-rescued-lot-too-large.md)
+- [A folder with rescued rows and no label was taken for a backup](2027-01-07-rescued-rows-taken-for-a-backup.md)
 - [`disk.reserve` was overrun when another replica was down (K12, M2)](2027-01-07-reserve-overrun.md)
 - [A restart gave a node that is cut off a new hour](2027-01-07-restart-renews-the-hour.md)
 - [Nodes were restored from different snapshots of one number](2027-01-07-restore-from-two-folders.md)
+- [A restore needed room for all cold files on the data disk](2027-01-07-restore-needs-room-for-cold-files.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
 - [A restore revived revoked tokens in silence (S3)](2027-01-07-restore-revives-tokens.md)
+- [A restored click can lead to an entry that lacks it (O1, open)](2027-01-07-restored-clicks-entry.md)
 - [A restored rule kept voids of bursts that its snapshot lacked (W14)](2027-01-07-restored-rule-keeps-voids.md)
 - [`void --retract` left the clicks of a mended file void](2027-01-07-retracting-a-mended-file.md)
+- [`void --retract` exited with 0 and left a file's second voids](2027-01-07-retraction-after-a-second-look.md)
 - [A retraction withdrew another file's voids (K75, M4)](2027-01-07-retraction-by-bare-name.md)
 - [`void --retract` succeeded, and the click stayed void](2027-01-07-retraction-of-a-void-with-no-click.md)
 - [`void --retract` reinstated an earlier click with the row's id](2027-01-07-retraction-of-another-click.md)
@@ -186,11 +208,14 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A rule counted voids that came too late for their clicks](2027-01-07-rule-counts-late-voids.md)
 - [A rule that reached 59 days back failed after a long stop](2027-01-07-rule-fails-after-a-stop.md)
 - [A rule on a source that keeps sending never caught up](2027-01-07-rule-never-catches-up.md)
+- [After a fork, a watching rule skipped clicks](2027-01-07-rule-skips-clicks-after-a-fork.md)
 - [Four rules within the limits ended each control leader in turn](2027-01-07-rules-end-every-leader.md)
 - [No day sealed once a ledger shard had lost a seal in a fork](2027-01-07-seal-lost-in-a-fork.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
+- [A seal outlived the files that it carries](2027-01-07-seal-without-its-carried-files.md)
 - [A second founding erased the survivors](2027-01-07-second-founding.md)
 - [A second process was let onto a serving node's data](2027-01-07-second-process.md)
+- [The upgrade's steps worked only once on a machine](2027-01-07-second-upgrade-of-a-machine.md)
 - [A short stop counted as a long one after a lag (K37)](2027-01-07-short-stop-after-a-lag.md)
 - [Real nodes with sick disks and links, and at saturation](2027-01-07-sick-node-runs.md)
 - [With one name for several nodes, a silent first address failed every command (K50)](2027-01-07-silent-address.md)
@@ -198,8 +223,10 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A node whose data connections were all silent kept its leads, or said ready](2027-01-07-silent-data-lanes.md)
 - [One silent connection ended `feed --follow`](2027-01-07-silent-read-is-never-repeated.md)
 - [After a proxy's 413, a silent shard held up the other shards' items](2027-01-07-silent-shard-holds-up-parts.md)
+- [A silent shard passed for a busy one again and again](2027-01-07-silent-shard-passes-for-busy.md)
 - [A follower with slow reads delayed the archive](2027-01-07-slow-checker.md)
 - [A long answer could never be read over a slow link](2027-01-07-slow-download.md)
+- [`feed` stored nothing over a link of 512 kbit/s](2027-01-07-slow-reader-cut-off.md)
 - [A disk whose reads took 400 ms kept its leads](2027-01-07-slow-reads-keep-the-lead.md)
 - [`import` made no headway on a slow link (K48)](2027-01-07-slow-uplink.md)
 - [`status` said healthy while a node stored nothing (K28)](2027-01-07-stale-follower-healthy.md)
@@ -211,22 +238,28 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
 - [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
-- [A void on an id with millions of event times can fail the recount (H5, open)](2027-01-07-stuck-sender-and-a-void.md)
+- [A void on an id with millions of event times failed the recount (H5)](2027-01-07-stuck-sender-and-a-void.md)
 - [Survivors on both sides of a seal stopped all sealing](2027-01-07-survivors-on-both-sides-of-a-seal.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
 - [Three tests of nodes had become looser](2027-01-07-three-loosened-tests.md)
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
-- [`void` takes some titles for rows](2027-01-07-title-taken-for-a-row.md)
+- [`void` took some titles for rows, and some rows for titles](2027-01-07-title-taken-for-a-row.md)
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
-- [A click's 201st turn has no causes (W13, open)](2027-01-07-turns-past-the-story.md)
+- [A click's 201st turn had no causes (W13)](2027-01-07-turns-past-the-story.md)
 - [Two emptied disks of three left an intact survivor unused](2027-01-07-two-emptied-disks.md)
-- [An undo misses a rescued void that is on its way to the log](2027-01-07-undo-during-a-rescue.md)
+- [An undo missed a rescued void that was on its way to the log](2027-01-07-undo-during-a-rescue.md)
+- [The systemd unit didn't wait for other disks, and an upgrade dropped their paths](2027-01-07-unit-and-other-disks.md)
+- [Checks of `verify` that no test missed (T13)](2027-01-07-untested-refusals-of-verify.md)
+- [`void` dropped a vendor's rows whose status was `duplicate`](2027-01-07-vendors-duplicates-dropped.md)
 - [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
 - [A void stopped waiting at the leap that let its click in (K63)](2027-01-07-void-lost-at-a-leap.md)
 - [A void that was never committed was stored hours later, behind its undo](2027-01-07-void-stored-behind-its-undo.md)
 - [`status --wait` stopped an upgrade that would have cured a stuck day](2027-01-07-wait-amid-an-upgrade.md)
+- [Requests that came at once passed the limit of 100 waiting voids](2027-01-07-waiting-voids-at-once.md)
+- [Nothing guarded the way back for packed states and files (O6)](2027-01-07-way-back-unguarded.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
+- [A node showed a withdrawn seal for over 30 s](2027-01-07-withdrawn-seal-in-the-cache.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
 - [A wrong archive file was copied over a sound one](2027-01-07-wrong-file-over-a-sound-one.md)
 - [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)
