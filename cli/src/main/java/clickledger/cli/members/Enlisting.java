@@ -111,6 +111,7 @@ final class Enlisting {
         JsonNode nodes = client.get(NodeProgress.PATH);
         for (JsonNode node : nodes.get("nodes")) {
             boolean hasCome = !text(node, "state").equals("down")
+                    || !text(node, "duty").equals("active")
                     || node.get("generation").intValue() > 0
                     || NodeProgress.replicasOf(node, nodes) > 0;
             if (hasCome && text(node, "peer_address").equals(address.member(0).peerAddress())) {

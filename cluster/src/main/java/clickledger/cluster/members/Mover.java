@@ -26,12 +26,15 @@ final class Mover {
 
     private final ReplicaContext context;
     private final Supplier<Roster> rosters;
+    private final Supplier<CompletableFuture<?>> catchUp;
     private final Set<ShardId> settled = new HashSet<>();
     private long settledVersion = -1;
     private long recheckAtMs;
     private TermScope term;
 
-    Mover(ReplicaContext context, Supplier<Roster> rosters) {
+    /** @param catchUp what begins each round, so that no replica is moved to an outdated target */
+    Mover(ReplicaContext context, Supplier<Roster> rosters, Supplier<CompletableFuture<?>> catchUp) {
+        this.catchUp = catchUp;
         this.context = context;
         this.rosters = rosters;
         term = new TermScope(context.loop());
@@ -47,12 +50,14 @@ final class Mover {
     }
 
     private void round(TermScope ofTerm) {
-        Roster roster = rosters.get();
-        CompletableFuture<?> work = roster.version() == 0 ? CompletableFuture.completedFuture(null) : advance(roster);
+        CompletableFuture<?> work = catchUp.get().thenCompose(_ -> advance(rosters.get()));
         context.loop().whenDone(work, (_, _) -> ofTerm.schedule(ROUND_MS, () -> round(ofTerm)));
     }
 
     private CompletableFuture<?> advance(Roster roster) {
+        if (roster.version() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
         if (roster.version() != settledVersion || context.loop().elapsedMs() >= recheckAtMs) {
             settledVersion = roster.version();
             recheckAtMs = context.loop().elapsedMs() + RECHECK_MS;

@@ -81,6 +81,10 @@ public record Roster(
                 : new Roster(version, replicas, lastId, seats, targets, formatVersion, Sizing.at(replicas, chosen));
     }
 
+    Roster withVersion(long other) {
+        return new Roster(other, replicas, lastId, seats, targets, formatVersion, sizing);
+    }
+
     static List<Seat> staying(List<Seat> seats) {
         return seats.stream().filter(seat -> seat.duty() != Duty.LEAVING).toList();
     }

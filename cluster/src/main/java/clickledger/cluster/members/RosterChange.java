@@ -4,6 +4,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
 import clickledger.core.io.Format;
+import clickledger.core.io.Tagged;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.ArrayList;
@@ -27,12 +28,31 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
+    /**
+     * A change that is made only to the version that its sender has read, since a try may arrive long after another was answered. It raises
+     * that version even if nothing else changes, so that no earlier request can follow it.
+     */
+    @Format(value = "roster.at-version", since = 2)
+    record AtVersion(long version, @Tagged Request<?> change) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            Roster next = ((RosterChange) change).applyTo(roster);
+            if (roster.version() == version) {
+                return next.withVersion(version + 1);
+            }
+            if (next.version() != roster.version()) {
+                throw overtaken();
+            }
+            return roster;
+        }
+    }
+
     /** Adds a node under the next id. A node with no zone is a zone of its own. */
     @Format("roster.add")
     record Add(String peerAddress, String url, @Nullable String zone) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            if (roster.members().stream().anyMatch(member -> member.equals(member(member.id())))) {
+            if (active(roster.seats()).stream().anyMatch(member -> member.equals(member(member.id())))) {
                 return roster;
             }
             Seat seat = new Seat(member(roster.lastId() + 1), Duty.ACTIVE);
@@ -131,7 +151,7 @@ public sealed interface RosterChange extends Request<Roster> {
                 return roster;
             }
             if (roster.version() != checkedVersion) {
-                throw new Refusal(Refusal.Code.CONFLICT, "the nodes have just changed; try again");
+                throw overtaken();
             }
             return new Roster(
                     roster.version() + 1,
@@ -142,6 +162,10 @@ public sealed interface RosterChange extends Request<Roster> {
                     formatVersion,
                     roster.sizing());
         }
+    }
+
+    private static Refusal overtaken() {
+        return new Refusal(Refusal.Code.CONFLICT, "the nodes have just changed; try again");
     }
 
     private static Roster changeSeat(Roster roster, int node, UnaryOperator<Seat> change) {

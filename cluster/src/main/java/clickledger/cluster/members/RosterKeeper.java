@@ -1,20 +1,24 @@
 package clickledger.cluster.members;
 
+import clickledger.cluster.config.Member;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The roster in the control shard. The log holds whole rosters rather than requests, so that replicas agree even if
- * their releases would plan differently.
+ * their releases would plan differently. A shard that has lost history takes the roster back from the nodes' copies.
  */
 public final class RosterKeeper implements Concern {
     /** The name under which the control shard saves the nodes. */
     public static final String NAME = "roster";
+
+    private static final long ASK_TIMEOUT_MS = 500;
 
     private final ControlContext control;
     private final Mover mover;
@@ -31,7 +35,10 @@ public final class RosterKeeper implements Concern {
         this.chosenAtCreation = chosenAtCreation;
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
-        mover = new Mover(control.replica(), () -> roster);
+        mover = new Mover(
+                control.replica(),
+                () -> roster,
+                () -> catchUpWith(List.of(control.replica().node())));
     }
 
     @Override
@@ -52,13 +59,56 @@ public final class RosterKeeper implements Concern {
     @Override
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return request instanceof RosterChange change
-                ? control.replica().readBarrier().thenCompose(_ -> make(change))
+                ? control.replica()
+                        .readBarrier()
+                        .thenCompose(_ -> catchUpFor(change))
+                        .thenCompose(_ -> make(change))
                 : null;
     }
 
     @Override
     public void leadershipChanged(boolean leading) {
         mover.lead(leading);
+    }
+
+    /** A change waits for every node's word, since it would replace a list that this node may not have heard of yet. */
+    private CompletableFuture<Void> catchUpFor(RosterChange change) {
+        return catchUpWith(
+                change instanceof RosterChange.Read
+                        ? List.of(control.replica().node())
+                        : roster.members().stream().map(Member::id).toList());
+    }
+
+    private CompletableFuture<Void> catchUpWith(List<Integer> nodes) {
+        return CompletableFuture.allOf(nodes.stream()
+                .map(node -> newerOn(node).thenCompose(this::takeBack))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<RosterCopy.Newer> newerOn(int node) {
+        return control.replica()
+                .shards()
+                .callNode(node, new RosterCopy.Ask(roster.version()), ASK_TIMEOUT_MS)
+                .exceptionally(_ -> new RosterCopy.Newer(null));
+    }
+
+    /** This node adopts it first, since the log takes nothing of a format version that the node has yet to hear of. */
+    private CompletableFuture<Void> takeBack(RosterCopy.Newer newer) {
+        Roster known = newer.roster();
+        if (known == null || known.version() <= roster.version()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return control.replica()
+                .shards()
+                .callNode(control.replica().node(), new RosterCopy.Offer(known), ASK_TIMEOUT_MS)
+                .thenCompose(_ -> logUpTo(known));
+    }
+
+    /** One entry for each lost version, since replicas of every release apply only the next. */
+    private CompletableFuture<Void> logUpTo(Roster known) {
+        return roster.version() >= known.version()
+                ? CompletableFuture.completedFuture(null)
+                : control.propose(known.withVersion(roster.version() + 1)).thenCompose(_ -> logUpTo(known));
     }
 
     private CompletableFuture<Roster> make(RosterChange change) {

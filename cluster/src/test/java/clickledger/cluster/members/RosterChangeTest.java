@@ -63,6 +63,14 @@ class RosterChangeTest {
     }
 
     @Test
+    void addingTheAddressOfADrainedOrLeavingNodeIsNoRepeat() {
+        for (Duty duty : new Duty[] {Duty.DRAINED, Duty.LEAVING}) {
+            Roster idle = new RosterChange.Assign(4, duty).applyTo(add(4).applyTo(founded(3)));
+            assertThatThrownBy(() -> add(4).applyTo(idle)).hasMessageContaining("another node has that address");
+        }
+    }
+
+    @Test
     void refusesToLeaveTooFewNodesOrToShareAnAddress() {
         assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.DRAINED).applyTo(founded(3)))
                 .hasMessageContaining("3 replicas need as many active nodes");

@@ -74,7 +74,7 @@ public final class NodeRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/nodes", "The nodes, and where each shard's replicas are and ought to be")
-                        .json(Nodes.class, _ -> make(new RosterChange.Read())),
+                        .json(Nodes.class, _ -> read().thenApply(this::view)),
                 Route.post("/v1/nodes", "Add a node")
                         .audited()
                         .takes(Address.class)
@@ -117,7 +117,7 @@ public final class NodeRoutes {
         }
         RosterChange change = new RosterChange.Remove(
                 ids.stream().map(Objects::requireNonNull).distinct().toList());
-        return node.ask(ShardId.CONTROL, new RosterChange.Read()).thenCompose(roster -> {
+        return read().thenCompose(roster -> {
             if (roster.formatVersion() < 2) {
                 throw new Refusal(
                         Refusal.Code.CONFLICT, "until the upgrade is finished, set each node's duty to leaving");
@@ -157,11 +157,24 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> audited(Call call, RosterChange change) {
         call.noteForAudit(change.toString());
-        return make(change);
+        return read().thenCompose(roster -> make(change, roster)).thenApply(this::view);
     }
 
-    private CompletableFuture<Nodes> make(RosterChange change) {
-        return node.ask(ShardId.CONTROL, change).thenApply(this::view);
+    private CompletableFuture<Roster> read() {
+        return node.ask(ShardId.CONTROL, new RosterChange.Read());
+    }
+
+    /** Names the version, so that no try outlives the answer. If another change came between, this one follows it. */
+    private CompletableFuture<Roster> make(RosterChange change, Roster seen) {
+        if (seen.formatVersion() < 2) {
+            return node.ask(ShardId.CONTROL, change);
+        }
+        return node.ask(ShardId.CONTROL, new RosterChange.AtVersion(seen.version(), change))
+                .exceptionallyCompose(failure -> Refusal.of(failure).code() != Refusal.Code.CONFLICT
+                        ? CompletableFuture.failedFuture(failure)
+                        : read().thenCompose(now -> now.version() == seen.version()
+                                ? CompletableFuture.failedFuture(failure)
+                                : make(change, now)));
     }
 
     private Nodes view(Roster roster) {

@@ -1,0 +1,136 @@
+package clickledger.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.core.replica.Refusal;
+import clickledger.server.http.FakeCluster;
+import clickledger.testkit.KnownIssue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway has sent may reach the control shard once more, at any later time. */
+class LateRosterChangeTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private volatile Roster roster = founded(2);
+    private volatile Runnable afterRead = () -> {};
+
+    @BeforeEach
+    void keepTheRoster() {
+        for (Class<?> type : RosterChange.class.getPermittedSubclasses()) {
+            cluster.on(type.asSubclass(RosterChange.class), (_, change) -> make(change));
+        }
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void noLateTryUndoesALaterChange() {
+        setDuty("leaving");
+        setDuty("active");
+        setDuty("drained");
+        setDuty("active");
+        post("/v1/nodes/remove", "{\"nodes\": [4]}");
+        post("/v1/nodes/4/duty", "{\"duty\": \"active\"}");
+        post("/v1/nodes/2/address", "{\"peer_address\": \"a:1\", \"url\": \"https://a\"}");
+        post("/v1/nodes/2/address", "{\"peer_address\": \"b:1\", \"url\": \"https://b\"}");
+        post("/v1/replicas", "{\"replicas\": 3}");
+        post("/v1/replicas", "{\"replicas\": 5}");
+
+        assertThat(roster.replicas()).isEqualTo(5);
+        assertThatLateTriesChangeNothing();
+    }
+
+    @Test
+    void aChangeThatIsCalledOffBeforeItArrivesIsNotMade() {
+        Roster before = roster;
+        setDuty("leaving");
+        roster = before;
+
+        setDuty("active");
+
+        assertThatLateTriesChangeNothing();
+    }
+
+    @Test
+    void aChangeThatAnotherOvertakesIsMadeAfterIt() {
+        afterRead = () -> {
+            afterRead = () -> {};
+            roster = new RosterChange.Assign(4, Roster.Duty.DRAINED).applyTo(roster);
+        };
+
+        setDuty("drained");
+
+        assertThat(roster.seats().subList(3, 5)).allMatch(seat -> seat.duty() == Roster.Duty.DRAINED);
+    }
+
+    @Test
+    void nothingNewIsSentUntilTheUpgradeIsFinished() {
+        roster = founded(1);
+
+        setDuty("drained");
+
+        assertThat(cluster.requests).contains(new RosterChange.Assign(5, Roster.Duty.DRAINED));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "Assign[node=5, duty=DRAINED]")
+    void noLateTryUndoesALaterChangeBeforeTheUpgradeIsFinished() {
+        roster = founded(1);
+        setDuty("drained");
+        setDuty("active");
+
+        assertThatLateTriesChangeNothing();
+    }
+
+    private void assertThatLateTriesChangeNothing() {
+        for (RosterChange late : cluster.asked(RosterChange.class)) {
+            try {
+                assertThat(late.applyTo(roster)).as(late.toString()).isEqualTo(roster);
+            } catch (Refusal refusal) {
+                assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT);
+            }
+        }
+    }
+
+    private Roster make(RosterChange change) {
+        Roster next = change.applyTo(roster);
+        roster = next;
+        if (change instanceof RosterChange.Read) {
+            afterRead.run();
+        }
+        return next;
+    }
+
+    private void setDuty(String duty) {
+        post("/v1/nodes/5/duty", "{\"duty\": \"" + duty + "\"}");
+    }
+
+    private void post(String path, String body) {
+        assertThat(cluster.client().post(path, body).status()).isEqualTo(200);
+    }
+
+    private static Roster founded(int formatVersion) {
+        return new Roster(
+                0,
+                3,
+                5,
+                IntStream.rangeClosed(1, 5)
+                        .mapToObj(id -> new Member(id, "host" + id + ":1", "https://host" + id, "zone-" + id))
+                        .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
+                        .toList(),
+                FakeCluster.SPEC.allShards().stream()
+                        .map(shard -> new Roster.Target(shard, List.of(1, 2, 3)))
+                        .toList(),
+                formatVersion,
+                null);
+    }
+}

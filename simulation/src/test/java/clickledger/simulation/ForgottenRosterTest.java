@@ -1,0 +1,91 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.host.NumberList;
+import clickledger.cluster.identity.FirstDisks;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.members.RosterCopy;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The control shard goes on from a survivor that was down while nodes were added. */
+class ForgottenRosterTest {
+    private final Scheduler scheduler = new Scheduler(1);
+    private final World world = Product.worldOfLists(scheduler, 3, NumberList::new);
+    private final Inspector inspector = new Inspector(world);
+    private Node survivor;
+    private List<Node> lost;
+    private Roster last;
+
+    @BeforeEach
+    void found() {
+        await(() -> world.nodes().stream().allMatch(Node::ready));
+        scheduler.runFor(2000);
+        survivor = world.node(1);
+        lost = List.of(world.node(2), world.node(3));
+    }
+
+    @Test
+    void theControlShardTakesBackTheRosterThatTheNodesKnow() throws IOException {
+        addTwoNodesUnseen();
+        goOnFromTheSurvivor(last);
+        scheduler.runFor(5000);
+
+        assertThat(inspector.ask(ShardId.CONTROL, new RosterChange.Read())).isEqualTo(last);
+        assertThat(add("third").members()).extracting(Member::id).containsExactly(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the id of the next node")
+    void anIdIsNotGivenOutAgainWhileAllWhoKnowOfItAreAway() throws IOException {
+        Roster first = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
+        addTwoNodesUnseen();
+        goOnFromTheSurvivor(first);
+
+        assertThat(add("third").lastId()).as("the id of the next node").isEqualTo(6);
+    }
+
+    private void addTwoNodesUnseen() {
+        survivor.crash();
+        add("first");
+        last = add("second");
+        scheduler.runFor(3000);
+    }
+
+    private void goOnFromTheSurvivor(Roster givenToNewMachines) throws IOException {
+        for (Node node : lost) {
+            FirstDisks founding = FirstDisks.read(node.configDisk()).orElseThrow();
+            node.mount(node.newDisk(), node.newDisk());
+            RosterCopy.write(node.configDisk(), givenToNewMachines);
+            founding.write(node.configDisk());
+        }
+        world.groups().forEach(Group::forgetApplied);
+        lost.forEach(Node::start);
+        survivor.start();
+        survivor.dataDisk().replace("lost-disks-are-gone", new byte[0]);
+        await(() -> !world.group(ShardId.CONTROL).leaders().isEmpty());
+    }
+
+    private Roster add(String host) {
+        world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add(host + ":1", "", null)));
+        return inspector.ask(ShardId.CONTROL, new RosterChange.Read());
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS))
+                .as(() -> world.groups().toString())
+                .isTrue();
+    }
+}
