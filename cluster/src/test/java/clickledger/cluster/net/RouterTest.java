@@ -6,10 +6,17 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.Stored;
 import clickledger.core.io.Format;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -96,6 +103,29 @@ class RouterTest {
         assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
         nodes.get(2).lead(2, () -> CompletableFuture.completedFuture(new Answer(3)));
         assertThat(answer.join()).isEqualTo(new Answer(3));
+    }
+
+    /** The first try gets its stamp when it arrives, and by then the click may be valid. */
+    @Test
+    @KnownIssue(failsWith = "a click whose first try is still under way")
+    void aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt() {
+        Attempt click = new Attempt("c", 1, 1, ClickRules.MAX_AHEAD_MS + 1, 5, null);
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        nodes.get(1).lead(1, () -> {
+            asked.complete(null);
+            return new CompletableFuture<>();
+        });
+        var answer = nodes.getFirst()
+                .router
+                .callLeader(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1), PATIENT_MS);
+        assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
+
+        Stored rejection = new Stored(0, new byte[] {ItemStatus.IN_FUTURE.code()});
+        nodes.get(2).lead(2, () -> CompletableFuture.completedFuture(rejection));
+
+        assertThat(answer.join().status(0))
+                .as("a click whose first try is still under way")
+                .isNotEqualTo(ItemStatus.IN_FUTURE);
     }
 
     @Test

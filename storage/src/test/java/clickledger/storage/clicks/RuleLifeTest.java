@@ -24,6 +24,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -489,6 +490,24 @@ class RuleLifeTest {
                 .isEqualTo(2);
         control.ask(new RuleRequests.Retract(1, "ann"));
         assertThat(create(of(1)).id()).isEqualTo(3);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the rule that a late try gives")
+    void aKeyThatWasAnsweredWithAnExistingRuleDoesNotBringItBack() {
+        click(1, START_MS, 3);
+        create(of(1));
+        RuleRequests.Create repeat = new RuleRequests.Create("second run", of(1), "ann");
+        assertThat(control.ask(repeat).id()).isOne();
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(2000);
+        assertThat(shard.netClicks()).isEqualTo(3);
+
+        Rule late = control.ask(repeat);
+        control.loop().run(2000);
+
+        assertThat(late.id()).as("the rule that a late try gives").isOne();
+        assertThat(shard.netClicks()).isEqualTo(3);
     }
 
     @Test
