@@ -93,6 +93,7 @@ class LostEverywhereTest {
         }
         assertThat(sealedClicks(day + 1)).isEqualTo(-10);
         awaitHealth();
+        assertDuplicateVerdictsWereStoredTwice();
     }
 
     @Test
@@ -108,6 +109,21 @@ class LostEverywhereTest {
 
         assertStored("c0", Verdict.Action.VOID, clickedMs);
         assertThat(sealedClicks(day)).isEqualTo(CLICKS - 1);
+        assertDuplicateVerdictsWereStoredTwice();
+    }
+
+    /** The answers to attempts are wrong here on purpose, so the whole audit of the archive doesn't apply. */
+    private void assertDuplicateVerdictsWereStoredTwice() {
+        List<Truth.Judged> rows = new ArchiveAudit(inspector, new ArchiveRows(), writers)
+                .truthOf(SHARD, time.nowMs())
+                .rows();
+        for (Truth.Judged told : writers.confirmed) {
+            if (told.item() instanceof Verdict && told.status() == ItemStatus.DUPLICATE) {
+                assertThat(rows)
+                        .filteredOn(row -> row.item().equals(told.item()))
+                        .hasSizeGreaterThan(1);
+            }
+        }
     }
 
     private Replica.Factory erring(Replica.Factory real) {

@@ -34,6 +34,7 @@ import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.BorderTraffic;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -84,6 +85,7 @@ class WrongDecisionTest {
         private final BorderTraffic traffic;
         private final BillingCalendar calendar;
         private final Set<ByteBuffer> alike = new HashSet<>();
+        private final Set<ByteBuffer> unlike = new HashSet<>();
         private long faultEndPosition = Long.MAX_VALUE;
         private int sealedThrough;
         private int rules;
@@ -147,27 +149,35 @@ class WrongDecisionTest {
                 @Override
                 public Checkpoint restore(
                         ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
-                    return real.restore(spec, files, checkpoint, lost);
+                    Checkpoint restored = real.restore(spec, files, checkpoint, lost);
+                    if (!restored.files().equals(checkpoint.files())
+                            || !Arrays.equals(restored.state(), checkpoint.state())) {
+                        unlike.add(ByteBuffer.wrap(restored.state()));
+                    }
+                    return restored;
                 }
             };
         }
 
         /**
-         * Only the replica with a fault of its own may have its own results, and one that starts from a state which no unexcused
-         * replica has saved: a copy of that one's, or one with a rebuilt run, which lacks the fault.
+         * Only the replica with a fault of its own may have its own results, and one that starts from a state which only an excused
+         * replica has saved, or which has a rebuilt run and so lacks the fault.
          */
         private ReplicaContext excusedIfUnlike(ReplicaContext context, Checkpoint start) {
             Group group = world.group(SHARD);
             if ((fault.onOneReplica && context.node() == WRONG_NODE)
-                    || (start != null && !alike.contains(ByteBuffer.wrap(start.state())))) {
+                    || (start != null && isOnlyUnlike(ByteBuffer.wrap(start.state())))) {
                 group.letResultsDiffer(context.node());
             }
             return Interposer.wrap(ReplicaContext.class, context, "save", (checkpoint, save) -> {
-                if (!group.mayDiffer(context.node())) {
-                    alike.add(ByteBuffer.wrap(((Checkpoint) checkpoint).state()));
-                }
+                (group.mayDiffer(context.node()) ? unlike : alike)
+                        .add(ByteBuffer.wrap(((Checkpoint) checkpoint).state()));
                 return save.apply(checkpoint);
             });
+        }
+
+        private boolean isOnlyUnlike(ByteBuffer state) {
+            return unlike.contains(state) && !alike.contains(state);
         }
 
         private boolean strikesAt(long position) {

@@ -388,10 +388,15 @@ class BackupAndRestoreTest {
         List.of(first, second).forEach(BackupAndRestoreTest::emptyDataFolder);
         try (Node _ = Node.start(first, Node.Environment.REAL);
                 Node _ = Node.start(second, Node.Environment.REAL)) {
-            assertThat(FirstDisks.read(new LocalDisk(first.configDir()))
-                            .orElseThrow()
-                            .disks())
-                    .hasSize(1);
+            // They ask each other ten times a second.
+            eventually().during(Duration.ofSeconds(3)).untilAsserted(() -> {
+                for (NodeConfig node : List.of(first, second)) {
+                    assertThat(FirstDisks.read(new LocalDisk(node.configDir()))
+                                    .orElseThrow()
+                                    .disks())
+                            .hasSize(1);
+                }
+            });
         }
 
         emptyDataFolder(first);

@@ -67,6 +67,8 @@ class VoidFilesTest {
         storeAt(NOW, 22, "copied");
         storeAt(NOW, 23, "overlap");
         storeAt(NOW, 24, "turned");
+        storeAt(NOW, 25, "by-uuid");
+        storeAt(NOW, 26, "by-hash");
         storeAt(NOW, 190, "timeless", "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
@@ -290,6 +292,25 @@ class VoidFilesTest {
 
         run("void", "--retract", "--verdict-id=again", file).succeeded();
         assertThat(clicksOf(21)).isOne();
+    }
+
+    @Test
+    void alsoIfThatStemIsAUuid() throws IOException {
+        voidAgainAndRetract("by-uuid", "0194f6c2-7a10-7cc3-98c4-dc0c00170042");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the exit code while the click is void")
+    void alsoIfThatStemEndsLikeAPaths() throws IOException {
+        voidAgainAndRetract("by-hash", "model-dc0c00170042");
+    }
+
+    private void voidAgainAndRetract(String clickId, String stem) throws IOException {
+        String file = file(clickId + ".csv", "click_id", clickId);
+        run("void", file).succeeded();
+        run("void", "--verdict-id=" + stem, file).succeeded();
+
+        assertRetractionAdvises(file, "--verdict-id=" + stem + ",");
     }
 
     @Test

@@ -19,6 +19,8 @@ final class HiddenHeaders {
     /** What no column is called: a number, a time or an action. */
     private static final Pattern NO_NAME = Pattern.compile("(?i)[+-]?\\d[\\d\\h.,:/TZ+-]*|void|retract");
 
+    private static final int LONG_ID_CHARACTERS = 16;
+
     private HiddenHeaders() {}
 
     /** For text that is no sound row. */
@@ -70,16 +72,24 @@ final class HiddenHeaders {
     /** The first may follow a row that was cut short. Brackets mean a macro, unless they are the line's way of quoting. */
     private static boolean isName(int column, List<String> values, CsvHeader header) {
         String value = values.get(column);
-        if (!WantedFields.namesClickId(value)) {
-            return column == 0 && NAME_ENDS_A_VALUE.matcher(value).find();
-        }
         int idColumn = header.clickIdColumn();
+        if (!WantedFields.namesClickId(value)) {
+            return column == 0
+                    && NAME_ENDS_A_VALUE.matcher(value).find()
+                    && !value.startsWith("'")
+                    && !(idColumn > 0 && idColumn < values.size() && isLongId(values.get(idColumn)));
+        }
         return value.equals(header.clickIdName())
                 || !MACRO_OR_GUARDED.matcher(value).matches()
                 || (column != idColumn
                         && idColumn < values.size()
                         && value.startsWith("[")
                         && values.get(idColumn).startsWith("["));
+    }
+
+    /** A short one could be a column's name. */
+    private static boolean isLongId(String value) {
+        return value.length() >= LONG_ID_CHARACTERS && LinesAboveHeader.isPlainlyAnId(value);
     }
 
     /** Whether the rows below read the same, be this a header or a row. */

@@ -81,7 +81,7 @@ final class LinesAboveHeader {
         doubtful.clear();
     }
 
-    private static boolean isPlainlyAnId(String text) {
+    static boolean isPlainlyAnId(String text) {
         return ONE_TOKEN.matcher(text).matches()
                 && POSSIBLE_ID.matcher(text).matches()
                 && !WORDS.matcher(text).matches()

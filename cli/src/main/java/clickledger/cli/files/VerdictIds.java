@@ -42,9 +42,10 @@ record VerdictIds(String stem, @Nullable Path file) {
         return id.endsWith(ending) ? named(id.substring(0, id.length() - ending.length())) : null;
     }
 
-    /** Whether it ends in a hash, and not in a date and time that a user has put there. */
+    /** Whether it ends in a hash, and not in a UUID, or a date and time, that a user has put there. */
     boolean isLikeAPaths() {
-        return stem.matches("(?s).*-(?!20\\d{10})[0-9a-f]{" + HASH_DIGITS + "}");
+        return stem.matches("(?s).*-(?!20\\d{10})[0-9a-f]{" + HASH_DIGITS + "}")
+                && !stem.matches("(?s).*\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     }
 
     /** The ids that these rows would have if another token sent them. */

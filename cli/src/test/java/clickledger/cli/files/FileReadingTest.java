@@ -399,6 +399,14 @@ class FileReadingTest {
     }
 
     @Test
+    void aFirstValueMayEndInTheClickIdsNameBesideARealIdOrBehindAnApostrophe() throws IOException {
+        String uuid = "0194f6c2-7a10-7cc3-98c4-dc0c00170042";
+        String rows = "Reason,Click ID\nReused click ID," + uuid + "\n'Reused click ID,b\nbot,c\n";
+        assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).containsExactly(uuid, "b", "c");
+    }
+
+    @Test
     void aRowMayMentionTheClickId() throws IOException {
         String rows = """
                 click_id,reason,sub_id,advertiser_id
