@@ -15,6 +15,8 @@ And a member that went on hearing of new terms wrote them to a full disk, so it 
 
 **Cost.** The leader takes a checkpoint for each such replica, which goes a second or two later. A crash amid the comparison stores some attempts twice, as duplicates.
 
-**What stays.** Under format version 1 nothing is compared. A disk with no byte free can't open its log, so that replica stays until it gets some room.
+**What stays.** Under format version 1 nothing is compared, so a drained witness's clicks are lost (`DrainedReplicaTest.aWitnessLosesNoClickBeforeAnUpgradeIsFinished`).
+A disk with no byte free can't begin a log in place of a damaged one, so that replica stays until it gets some room (`alsoIfItsLogIsDamagedThen`). With a sound log it went in all 7 schedules.
+Both tests are expected to fail, and no fix was tried. So is that of [a witness which is not drained](2027-01-07-witness-log-set-aside.md).
 
 **Tests.** `ForkTest.alsoIfTheDrainedWitnessIsLowOnDisk` and `DrainedReplicaTest.aWitnessWhoseLogIsSetAsideLosesNoClick`, both seen failing.

@@ -9,3 +9,5 @@ cause and is not `complete`, which is true: the fast path did miscount it. The b
 
 **Why it stays.** No fix was tried. Once mended, nothing tells the restored click from the others of that publish, so a fix has to store the first decision as well. The mended locators would need a new format, and it would not help
 a day that is mended already.
+
+**Test.** `RestoredClickTest`, expected to fail. On three real nodes, with a false duplicate planted, the restored click doesn't lead to the `recount` entry.

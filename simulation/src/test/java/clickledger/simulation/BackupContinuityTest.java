@@ -10,6 +10,9 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +80,18 @@ class BackupContinuityTest {
         second.work(50, 0);
         outgrowTheSnapshotsLogs();
         second.work(20, 0);
+
+        assertRefused(second, "doesn't continue");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "Expecting code to raise a throwable")
+    void alsoIfTheSnapshotHoldsOnlyTokens() throws IOException {
+        new Inspector(first.world())
+                .ask(ShardId.CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "hash", "test"));
+        Runnable idle = () -> first.world().scheduler().runFor(100);
+        new Backup(new SimulatedBackupSource(first, idle), folder, _ -> {}).take(1, false);
+        outgrowTheSnapshotsLogs();
 
         assertRefused(second, "doesn't continue");
     }

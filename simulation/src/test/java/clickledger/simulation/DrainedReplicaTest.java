@@ -11,6 +11,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -37,7 +38,30 @@ class DrainedReplicaTest {
         run(seed -> new PlainDrain(seed).play(DrainedReplicaTest::damageLog));
     }
 
-    private static void damageLog(Node node) {
+    @Test
+    @KnownIssue(failsWith = "was confirmed, and doesn't count")
+    void aWitnessLosesNoClickBeforeAnUpgradeIsFinished() {
+        new ForkSchedule(1, 1).drainTheWitness();
+    }
+
+    @Test
+    void itGoesThoughItsDiskHasNoByteFree() {
+        new ForkSchedule(1).drainTheWitness(node -> {
+            node.expectDiskErrors();
+            node.dataDisk().setFull(true);
+        });
+    }
+
+    @Test
+    @KnownIssue(failsWith = "it never happens that its replicas are gone")
+    void alsoIfItsLogIsDamagedThen() {
+        new ForkSchedule(1).drainTheWitness(node -> {
+            damageLog(node);
+            node.dataDisk().setFull(true);
+        });
+    }
+
+    static void damageLog(Node node) {
         node.expectDamage();
         node.dataDisk().flipBit("click-0/log/raft-meta");
     }

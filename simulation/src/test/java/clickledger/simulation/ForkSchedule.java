@@ -7,6 +7,7 @@ import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ItemStatus;
@@ -55,11 +56,20 @@ final class ForkSchedule {
     private final Node behind;
 
     ForkSchedule(long seed) {
+        this(seed, FormatVersion.newest());
+    }
+
+    ForkSchedule(long seed, int formatVersion) {
         scheduler = new Scheduler(seed);
         random = scheduler.random();
         // Small segments put the lost entries into checkpoints and archive files, and get the logs trimmed.
         Setup setup = Setup.small(List.of(4, 16, 1024).get(random.nextInt(3)), false, 0);
-        world = new World(scheduler, setup.spec(), 3, Product.compared(setup.replicas()));
+        Roster newest = World.founding(setup.spec(), 3);
+        Roster founding = new Roster(
+                0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), formatVersion, null);
+        world = new World(
+                scheduler, setup.spec(), 3, Product.compared(Product.withRoster(Product.replicas(), founding)));
+        world.beginWithFormat(formatVersion);
         world.serveNodeRequests(new ModelRecount(world, archive));
         time = new Timekeeper(world);
         writers = new Writers(world);
@@ -148,6 +158,23 @@ final class ForkSchedule {
                     witness.dataDisk().paths(".*/rescued/\\d+").isEmpty(),
                     CONFIRMED_IS_KEPT,
                     () -> "it is ready before its clicks are stored again");
+        });
+    }
+
+    /** The same, with a witness that has a fault. It loses its marks too, or they would end a second log of three. */
+    void harmTheWitness(Consumer<Node> beforeItReturns) {
+        awaitReady(world.nodes());
+        byte[] oldMarks = witness.configDisk().peek(MarkFile.PEERS);
+        putBackMachine(() -> {
+            witness.crash();
+            SimulatedDisk config = witness.configDisk().copy();
+            try {
+                config.replace(MarkFile.PEERS, oldMarks);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            witness.mount(witness.dataDisk(), config);
+            beforeItReturns.accept(witness);
         });
     }
 

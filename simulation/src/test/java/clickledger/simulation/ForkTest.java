@@ -52,6 +52,12 @@ class ForkTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "was confirmed, and doesn't count")
+    void alsoIfTheWitnessSetsItsLogAside() {
+        new ForkSchedule(10).harmTheWitness(DrainedReplicaTest::damageLog);
+    }
+
+    @Test
     void alsoIfTheWitnessIsDrainedBeforeItReturns() {
         run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::drainTheWitness);
     }

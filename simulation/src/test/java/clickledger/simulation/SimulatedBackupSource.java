@@ -33,11 +33,16 @@ final class SimulatedBackupSource implements BackupSource {
     private final Schedule schedule;
     private final Scheduler scheduler;
     private final Shards shards;
-    private final int days;
+    private final Runnable meanwhile;
 
     SimulatedBackupSource(Schedule schedule, int days) {
+        this(schedule, () -> schedule.work(1, days));
+    }
+
+    /** {@code meanwhile} lets time pass between its calls. */
+    SimulatedBackupSource(Schedule schedule, Runnable meanwhile) {
         this.schedule = schedule;
-        this.days = days;
+        this.meanwhile = meanwhile;
         scheduler = schedule.world().scheduler();
         shards = schedule.world().outside();
     }
@@ -112,7 +117,7 @@ final class SimulatedBackupSource implements BackupSource {
             if (scheduler.nowMs() - startMs > STALLED_MS) {
                 schedule.faults().heal();
             }
-            schedule.work(1, days);
+            meanwhile.run();
         }
         return true;
     }
@@ -131,7 +136,7 @@ final class SimulatedBackupSource implements BackupSource {
     private <R> R repeated(Supplier<CompletableFuture<R>> call) {
         long startMs = scheduler.nowMs();
         while (true) {
-            schedule.work(1, days);
+            meanwhile.run();
             Optional<R> answer = once(call.get());
             if (answer.isPresent()) {
                 return answer.get();
