@@ -20,3 +20,5 @@ the files of the snapshot's last segment, whose names hold their hashes: the clu
 **Cost.** One more read of a checkpoint's state for each shard, and of one part. A cluster that has lost a seal in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
 
 **Test.** `BackupContinuityTest`.
+
+**A bug of the fix.** If no replica in reach gave the part, the backup ended with an unchecked exception, and not with the I/O error by which it otherwise gives up. `RestoreTest` showed it at seed 7.

@@ -7,6 +7,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -70,7 +71,11 @@ public final class Backup {
             shards.put(shard, new ShardBackup(source, folder.files(shard), recheck));
         }
         if (!folder.snapshots().isEmpty()) {
-            requireToContinue(last == null ? folder.history() : History.of(last));
+            try {
+                requireToContinue(last == null ? folder.history() : History.of(last));
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
         }
         if (last != null && !recheck) {
             for (ShardId shard : spec.allShards()) {
