@@ -12,6 +12,7 @@ import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
@@ -19,6 +20,7 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -244,6 +246,11 @@ final class TestCluster implements AutoCloseable {
                         () -> Instant.now().plusMillis(clockOffsetMs));
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+                // A whole node answers this from its copy of the roster.
+                transport.serve(
+                        ReleaseReport.Read.class,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                new ReleaseReport("test", FormatVersion.newest(), directory.formatVersion())));
                 Peers peers = new Peers(
                         transport,
                         directory,

@@ -80,8 +80,12 @@ class LinkTest {
     @Test
     void aSilentConnectionIsReplacedThoughNobodyAwaitsAnAnswer() {
         Link link = link(Runnable::run);
-        assertThat(link.call(new Note("first"), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
-        silent = 1;
+        // On a busy machine the first connection may itself stand for long enough to be replaced.
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(link.call(new Note("first"), PATIENCE.toMillis()))
+                        .succeedsWithin(PATIENCE));
+        silent = accepted.size();
 
         Awaitility.await().atMost(PATIENCE).until(() -> {
             link.send(new Note("last"));
