@@ -36,9 +36,21 @@ All were exact, and no node logged a warning. So the changes above came from the
 
 At 1.5 million a second on ten cores, the fixes from c9752da0 to 227b398f cost nothing that shows: p99 29, 68 and 37 ms before, and 31, 34 and 37 after; CPU 4.4, 4.2 and 4.5 µs before, and 4.2, 4.7 and 4.6 after.
 
+From 5f5cea27 to 48deaae3, which brought the confirming of batches and views by a second replica, the p99 was 33, 29 and 37 ms before, and 102, 35 and 43 after. CPU was 4.5, 3.8 and 4.3 µs before, and 4.5, 4.4 and 4.9 after.
+So the later code was no better in any pair's p99, and its median CPU is 3% higher. All six runs were exact.
+
+## A recount of many minutes
+
+Three nodes shared two cores with other work, under 80,000 attempts a second, with `recount.threads=1` and `recount.memory=256m`. A day of 52 million attempts sealed 172 s after its cut, and the totals were exact.
+
+To stretch that, another day of 51 million was sent, and at its cut all three nodes were moved on to one core, beside six busy loops. The load could not be held there, and the generator gave up. The nodes took each other for down, and leads moved.
+The two recounts that were watched each got about an eighth of the core, and went on in the same thread until they ended, 22 minutes after the cut. The loops had ended after 20. No node logged a failed recount, and the day sealed with no adjustment.
+Whether the third recount began again was not seen.
+
 ## Gaps (O3)
 
-At a light load, a click leader's kill or isolation stopped confirmations for 0.3 to 0.5 s, on three nodes and on five. The gaps of over 2 s on separate machines were not tried again at their load.
+At a light load, a click leader's kill or isolation stopped confirmations for 0.3 to 0.5 s, on three nodes and on five. At 250,000 a second a kill stopped them for 453, 440 and 440 ms with 62b83da, and for 441, 450 and 466 ms with 109bcd95.
+The gaps of over 2 s on separate machines were not tried again at their load.
 
 ## Left as they are
 
