@@ -226,6 +226,26 @@ class LedgerReplicaTest {
                 .isEqualTo(NOON_MS + 10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"MINUTE, 1, 0", "HOUR, 60, 40", "DAY, 1440, 600"})
+    void aLaterPageOfCountsHasTheClicksThatCameSinceTheFirst(CountReads.Step step, int minutes, int intoStep) {
+        int first = (DAY - 3) * 1440;
+        send(NOON_MS + 1, lateClickAt(first + minutes - 1), lateClickAt(first + 2 * minutes + intoStep));
+        String cursor = shard.call(new CountReads.ReadCounts(17, null, TimeRange.ALL, step, null, Page.first(1)))
+                .nextCursor();
+
+        send(NOON_MS + 2, lateClickAt(first + minutes), lateClickAt(first + 2 * minutes));
+
+        assertThat(shard.call(new CountReads.ReadCounts(17, null, TimeRange.ALL, step, null, new Page(10, cursor)))
+                        .windows())
+                .extracting(CountReads.Window::startMs, window -> window.total().clicks())
+                .containsExactly(tuple((first + minutes) * 60_000L, 1L), tuple((first + 2 * minutes) * 60_000L, 2L));
+    }
+
+    private static Delta lateClickAt(int minute) {
+        return new Delta(17, 4211, minute, DAY, DeltaRows.LATE, 1, 5000);
+    }
+
     @Test
     void aBacklogOfNewKeysIsPublishedInPartsWhileSummingTrails() {
         shard = shard(1, false, LedgerLimits.forHeap(64 << 20));

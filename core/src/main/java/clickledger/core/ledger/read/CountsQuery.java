@@ -54,7 +54,6 @@ public final class CountsQuery {
     private static final class Bar {
         final long startMs;
         final Sum sum = new Sum();
-        int firstMinute = Integer.MAX_VALUE;
 
         Bar(long startMs) {
             this.startMs = startMs;
@@ -103,7 +102,7 @@ public final class CountsQuery {
         page = new Counts(
                 moment.watermarkMs(),
                 bars.stream().limit(limit).map(this::windowOf).toList(),
-                bars.size() > limit ? CURSORS.encode(bars.get(limit).firstMinute) : null);
+                bars.size() > limit ? CURSORS.encode(minuteAfter(bars.get(limit - 1))) : null);
         return this;
     }
 
@@ -134,7 +133,6 @@ public final class CountsQuery {
             Bar bar = found.putIfAbsent(part.startMs, part);
             if (bar != null) {
                 bar.sum.add(part.sum);
-                bar.firstMinute = Math.min(bar.firstMinute, part.firstMinute);
             }
         }
     }
@@ -173,7 +171,6 @@ public final class CountsQuery {
                 int hourEnd = (row.hour + 1) * Row.HOUR_MINUTES;
                 latestFrom = row.minute;
                 latestEnd = stepStartMs(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
-                bar.firstMinute = Math.min(bar.firstMinute, row.minute);
             }
             bar.sum.add(row);
         }
@@ -183,6 +180,15 @@ public final class CountsQuery {
         Sum sum = bar.sum;
         long watermarkMs = view.runOf(sum.publish).watermarkMs(sum.publish);
         return new Window(bar.startMs, sum.amounts(), sum.entries, watermarkMs, sum.reason != Reason.ON_TIME.code());
+    }
+
+    /** Where the next page resumes: by then, late clicks may have come for any minute after the last bar shown. */
+    private int minuteAfter(Bar bar) {
+        int minute = (int) (bar.startMs / Row.MINUTE_MS);
+        while (stepStartMs(minute) <= bar.startMs) {
+            minute++;
+        }
+        return minute;
     }
 
     private long stepStartMs(int minute) {
