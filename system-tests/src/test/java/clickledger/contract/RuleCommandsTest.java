@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,27 @@ class RuleCommandsTest {
     }
 
     @Test
+    void termsThatOnlyReadAlikeMakeTheirOwnRulesUnderOneKey() throws Exception {
+        List<Map<String, String>> alike = List.of(
+                Map.of(),
+                Map.of("source", "null"),
+                Map.of("reason", "null"),
+                Map.of("public_reason", "null"),
+                Map.of("reason", "a, publicReason=b", "public_reason", "c"),
+                Map.of("reason", "a", "public_reason", "b, publicReason=c"));
+        List<String> rules = new ArrayList<>();
+        for (Map<String, String> texts : alike) {
+            Map<String, String> terms = new HashMap<>(texts);
+            terms.put("advertiser_id", "99");
+            String rule = create("one-key", terms);
+            cluster.node(1).post("/v1/rules/" + rule + "/retract", null);
+            assertThat(create("one-key", terms)).isEqualTo(rule);
+            rules.add(rule);
+        }
+        assertThat(rules).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aRepeatedRequestKeepsTheVoidThatFollowsARetraction() {
         cluster.store("/v1/clicks", List.of(Api.click("again", 18, 7, NOW, 1000)));
         for (int time = 0; time < 2; time++) {
@@ -126,13 +148,18 @@ class RuleCommandsTest {
     }
 
     private static String create(String key) throws Exception {
+        return create(key, Map.of("source", "pub-2"));
+    }
+
+    private static String create(String key, Map<String, String> terms) throws Exception {
+        Map<String, String> body = new HashMap<>(terms);
+        body.putAll(Map.of("from", NOW, "to", "2027-01-05T13:00:00Z"));
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(cluster.local().urls().getFirst() + "/v1/rules"))
                 .header("Authorization", "Bearer " + cluster.local().token())
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", key)
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        "{\"source\": \"pub-2\", \"from\": \"" + NOW + "\", \"to\": \"2027-01-05T13:00:00Z\"}"))
+                .POST(HttpRequest.BodyPublishers.ofString(JsonMapper.shared().writeValueAsString(body)))
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {
             return JsonMapper.shared()

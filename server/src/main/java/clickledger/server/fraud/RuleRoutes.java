@@ -21,15 +21,18 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Fraud rules: preview, create, follow and retract. */
 public final class RuleRoutes {
     private static final long SEALS_TIMEOUT_MS = 4_000;
+    private static final Pattern AMBIGUOUS = Pattern.compile("null|.*, \\w+=.*", Pattern.DOTALL);
 
     private final NodeServices node;
     private final SealCache seals;
@@ -163,11 +166,22 @@ public final class RuleRoutes {
         String given = call.header("idempotency-key");
         UUID key = given == null
                 ? UUID.randomUUID()
-                : UUID.nameUUIDFromBytes((by + "\n" + given + "\n" + terms).getBytes(UTF_8));
+                : UUID.nameUUIDFromBytes((by + "\n" + given + "\n" + unambiguous(terms)).getBytes(UTF_8));
         return ask(new RuleRequests.Create(key.toString(), terms, by)).thenApply(rule -> {
             call.noteForAudit("rule " + rule.ruleId());
             return rule;
         });
+    }
+
+    /** Where a text could be read as none, or as the start of another field, the texts' lengths tell which it is. */
+    private static String unambiguous(RuleTerms terms) {
+        List<@Nullable String> texts = Arrays.asList(terms.filter().source(), terms.reason(), terms.publicReason());
+        if (texts.stream()
+                .noneMatch(text -> text != null && AMBIGUOUS.matcher(text).matches())) {
+            return terms.toString();
+        }
+        return terms + "\n"
+                + texts.stream().map(text -> text == null ? -1 : text.length()).toList() + "\n";
     }
 
     private CompletableFuture<Rules> list(Call call) {
