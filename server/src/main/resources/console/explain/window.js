@@ -1,6 +1,6 @@
 // @ts-check
 import { changed, path } from "../lib/address.js";
-import { getAll } from "../lib/api.js";
+import { get, getAll } from "../lib/api.js";
 import { count, inCurrency, money, signedCount } from "../lib/numbers.js";
 import { MINUTE_MS, formatInstant, formatMinute, formatSecond, iso, startOf } from "../lib/time.js";
 import { field, form } from "../ui/forms.js";
@@ -38,14 +38,33 @@ export function windowPage(visit) {
       signal,
     );
     if (!earlier || Date.parse(earlier) >= Date.parse(ledger.watermark)) return ledger;
+    // The figures of that time are those of the last publish before it, and include only what its watermark does.
+    const { watermark } = await get(
+      path`/v1/advertisers/${advertiser}/ads/${ad}/counts`,
+      { ...minute, as_of: earlier },
+      signal,
+    );
     return {
-      watermark: earlier,
-      entries: ledger.entries.filter((entry) => Date.parse(entry.watermark) <= Date.parse(earlier)),
+      watermark,
+      entries: ledger.entries.filter((entry) => Date.parse(entry.watermark) <= Date.parse(watermark)),
     };
   }
 
   /** @param {Ledger} ledger */
-  function render({ watermark, entries }) {
+  function render(ledger) {
+    return [
+      earlier &&
+        notice(
+          "warn",
+          `These are the figures as they stood at ${formatSecond(ledger.watermark)}. `,
+          link(changed(visit, { as_of: null }), "Show the latest"),
+        ),
+      revisions(ledger),
+    ];
+  }
+
+  /** @param {Ledger} ledger */
+  function revisions({ watermark, entries }) {
     const latest = entries.at(-1);
     const asOf = note(`As of the watermark ${formatSecond(watermark)}.`);
     if (!latest) {
@@ -74,12 +93,6 @@ export function windowPage(visit) {
       about:
         "A published figure is never overwritten: each change is a new revision. Choose one to see the clicks that caused it.",
     }),
-    earlier &&
-      notice(
-        "warn",
-        `These are the figures as they stood at ${formatSecond(earlier)}. `,
-        link(changed(visit, { as_of: null }), "Show the latest"),
-      ),
     loaded(signal, load, render, () => REFRESH_MS),
     rawClicksCard(path`/v1/advertisers/${advertiser}/ads/${ad}/clicks`, minute, load, signal),
   ];
