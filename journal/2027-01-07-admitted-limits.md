@@ -36,7 +36,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H3 | A newcomer gives way to its old log | fixed | Shown by a script, then cured by the candidate's pre-vote. RecoveryTest.aNewcomerThatGaveWayToItsOldLogComesBackWhenItsVoteIsNeeded; [newcomer-needed](2027-01-07-newcomer-needed.md). A second loss during the joint change itself still stalls. |
 | H4 | Most logs of a shard are lost | fixed | With an operator's word. See [two-emptied-disks](2027-01-07-two-emptied-disks.md). |
 | H5 | An id with millions of rows | fixed | `PeriodRecountTest.norWhenThatIdIsVoided` passes with 3 million times in 128 MiB and no spill. An id's distinct verdicts must still fit. [stuck-sender-and-a-void](2027-01-07-stuck-sender-and-a-void.md) |
-| H6 | No seal under load | fixed | Probably the recount's nice value ([seal-on-a-busy-machine](2027-01-07-seal-on-a-busy-machine.md)). Twice, saturated nodes with 2 cores sealed about 25 s after the cut, without injected faults; not repeated on separate machines. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| H6 | No seal under load | fixed | Probably the recount's nice value ([seal-on-a-busy-machine](2027-01-07-seal-on-a-busy-machine.md)). Saturated nodes with 2 cores sealed, and so did a recount that was slowed to over 20 minutes; not repeated on separate machines. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | H7 | A page that is damaged everywhere | fixed | Only the gateway's message that needs the file is refused, after one stop; shown before and after on three nodes. `ClickLeaderTest`; [page-damaged-everywhere](2027-01-07-page-damaged-everywhere.md) |
 | H8 | A verdict run that is lost everywhere | fixed in part | Verdict runs were already made again (`LostEverywhereTest`; the replay is still untimed at full size). Mended locators now are too. A wrong locator that is lost everywhere before its mend stays, with a @KnownIssue test and no attempt. derived-files-lost-everywhere; the lead on cold runs: publish-reads-cold-runs |
 | H9 | A leader with slow reads | fixed | See [stuck-leader](2027-01-07-stuck-leader.md). |
@@ -57,9 +57,9 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | S6 | No encryption, and a short key | speed or feature | Encryption would be a feature. The key's length was not worked on. |
 | S7 | What one export can't prove | fixed | Page indexes: reproduced and refused (`SealAndAuditTest.refusesAPageIndex`; forged-page-index). No fix is possible for the rest, as before. |
 | S8 | 100,000 tokens | fixed | See [limit-of-tokens](2027-01-07-limit-of-tokens.md). |
-| O1 | Changes that can't be explained | open | Netting is fixed, and causes past 62 days are the product's rule. A restored click's entry that is not `complete` stays: by reading it needs the first decision stored, in a new format. Not reproduced, no fix tried, no test. [restored-clicks-entry](2027-01-07-restored-clicks-entry.md) |
+| O1 | Changes that can't be explained | open | Netting is fixed, and causes past 62 days are the product's rule. The restored click's entry is reproduced by `RestoredClickTest`; no fix tried. |
 | O2 | Promises that other rows contradict | open | The promises point to the known issues, which is no fix. |
-| O3 | Gaps of over 2 s | open | Kills and isolations cost 0.3 to 0.5 s at light load on 3 and 5 nodes. The gaps at full load were not reproduced. [sick-node-runs](2027-01-07-sick-node-runs.md) |
+| O3 | Gaps of over 2 s | open | At 250,000 attempts a second a kill cost 0.44 to 0.47 s, as with 62b83da. The gaps at full load on separate machines were not reproduced. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | O4 | Slow rebuilds at saturation | speed or feature | Not measured again, so the cause is still unknown. docs/internals/fault-tests.md now states it. |
 | O5 | A rule with 500,000 bursts | product rule | By reading: past 500,000 bursts the rule and its preview fail aloud, and its voids so far can be retracted. A later void is credited on a later invoice, so sealing needn't wait. `RuleMemoryTest` shows the like failure for lack of heap. Not run at 500,000. |
 | O6 | An unguarded way back in an upgrade | fixed | Real nodes went 62b83da -> new -> 62b83da -> new under load, with exact invoices. `ClickWayBackTest` and `LedgerWayBackTest` pin files and packed states to what 62b83da wrote (seen failing on planted changes); a test, not a guard at run time. BatchIntake's gate has a test. The manual now says that the old release may stay up and answer 503. way-back-unguarded |

@@ -22,6 +22,7 @@ of the build.
 
 One page for each bug: who found it, how it showed, its cause, the fix or what was tried, and its test.
 
+- [`nodes add` took the address of a drained node, and added nothing](2027-01-07-add-at-drained-address.md)
 - [The revoked admin token worked on a node without `seen-tokens`](2027-01-07-admin-without-its-file.md)
 - [How each admitted limit ended](2027-01-07-admitted-limits.md)
 - [The command that `status` advises stopped the replicas from following the nodes](2027-01-07-advised-replicas-stop-following.md)
@@ -33,6 +34,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The pull made a backlog too old (K9)](2027-01-07-backlog-lost-to-the-pull.md)
 - [A backup claimed to be complete into the future (K5)](2027-01-07-backup-claims-the-future.md)
 - [Backups of an empty cluster pruned the last good snapshot](2027-01-07-backup-of-a-second-founding.md)
+- [A backup's check of its history threw the wrong exception](2027-01-07-backup-throws-past-its-caller.md)
 - [A backup waited for one sick node at every file](2027-01-07-backup-waits-for-a-sick-node.md)
 - [A batch that was too large for a proxy was never sent](2027-01-07-batch-too-large-for-a-proxy.md)
 - [A batch that got a 408 was sent again whole](2027-01-07-batch-too-slow-sent-whole.md)
@@ -91,12 +93,14 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [After a fork, a follower that had every entry stayed not ready](2027-01-07-follower-chases-a-lost-entry.md)
 - [`verify` passed a forged page index (S7)](2027-01-07-forged-page-index.md)
 - [The client tried each connection that a firewall had forgotten](2027-01-07-forgotten-idle-connections.md)
+- [A control shard that had lost history forgot nodes that served](2027-01-07-forgotten-roster.md)
 - [After a fork, a rescued duplicate was billed as a second click](2027-01-07-fork-bills-a-duplicate.md)
 - [After a fork, clicks that are over a day old are not billed (open)](2027-01-07-fork-clicks-too-old.md)
 - [After a fork, a node ignored later changes of tokens](2027-01-07-fork-token-cache.md)
 - [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
 - [A fork's losing side was deleted if its node had been drained](2027-01-07-fork-witness-drained.md)
 - [A founder that was lost before the founding ended left a cluster that was never founded (H13)](2027-01-07-founder-lost-before-the-founding.md)
+- [Two founders with new data folders never found the cluster (open)](2027-01-07-founders-with-new-data-folders.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
 - [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
 - [`gap` named none of the days that a leap had invoiced (K21)](2027-01-07-gap-after-a-leap.md)
@@ -112,8 +116,10 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
 - [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
+- [An answered change of the nodes was made again, and undid a newer one](2027-01-07-late-roster-change.md)
 - [Rows below a later CSV header were read by the old columns](2027-01-07-later-header-taken-for-a-row.md)
 - [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
+- [A later page of counts left out late clicks](2027-01-07-later-page-of-counts.md)
 - [A ledger leader that alone couldn't write its statement held the seal](2027-01-07-leader-without-its-statement.md)
 - [Two leads on the cluster time](2027-01-07-leads-on-time.md)
 - [The limit of 100,000 tokens (S8)](2027-01-07-limit-of-tokens.md)
@@ -136,6 +142,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A mend replaced a right history with a wrong one](2027-01-07-mends-of-right-histories.md)
 - [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [From seven nodes on, a minority stopped shards (K71)](2027-01-07-minority-of-seven.md)
+- [The page of a minute named the typed time as its watermark](2027-01-07-minute-names-the-typed-time.md)
 - [A replica that moved kept its cold archive on the data disk (K35)](2027-01-07-moved-replica-keeps-cold-files-hot.md)
 - [A shard that had moved onto a lost machine was never revived](2027-01-07-moved-replica-never-revived.md)
 - [A reinstatement and a void shared one entry (K57)](2027-01-07-netted-verdicts.md)
@@ -157,10 +164,12 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
 - [How each lead ended](2027-01-07-other-leads.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
+- [A gateway makes an overtaken change again after its client has gone (open)](2027-01-07-overtaken-change-made-again.md)
 - [A file that retracted its own voids reported them as bad rows](2027-01-07-own-retraction-makes-a-bad-row.md)
 - [A page that was damaged on every replica stopped the shard at each retry (H7)](2027-01-07-page-damaged-everywhere.md)
 - [A part that could not be opened kept its replica from starting (H12)](2027-01-07-part-that-may-not-be-opened.md)
 - [A path was taken for SQL's names, and a full disk was known only in English](2027-01-07-paths-and-errors-in-sql.md)
+- [A node that stalls for 10 s at its start ends (open)](2027-01-07-pause-in-the-trial-handshake.md)
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
 - [`void` took a proxy's 404 for an unknown id](2027-01-07-proxys-404-taken-for-an-unknown-id.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
@@ -169,15 +178,19 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A node that returned from a fork was ready before its clicks were stored again](2027-01-07-ready-before-the-rescue.md)
 - [A node that was cut off from one shard's leader stayed ready](2027-01-07-ready-though-cut-off.md)
 - [A reason with a comma and a second line was refused](2027-01-07-reason-of-two-lines.md)
+- [A reason in the first column was taken for a header](2027-01-07-reason-taken-for-a-header.md)
 - [A field `received_at` switched off the checks of ids](2027-01-07-received-at-skipped-id-checks.md)
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [A refused `nodes remove` removed a node](2027-01-07-refused-remove.md)
 - [A revocation that was refused was rescued](2027-01-07-refused-revocation-rescued.md)
+- [A click that was sent once and rejected is counted](2027-01-07-rejected-click-is-counted.md)
 - [A missing archive file left the status when its day was closed](2027-01-07-relisted-file.md)
 - [The rule on zones refused a removal of several nodes halfway](2027-01-07-removal-refused-halfway.md)
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
 - [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
 - [`void --retract` of one click reinstated an earlier click with its id](2027-01-07-repeat-taken-for-a-void.md)
+- [A removal doesn't end while its request is repeated (open)](2027-01-07-repeated-removal-never-ends.md)
+- [A repeat with the same `Idempotency-Key` brings a retracted rule back](2027-01-07-repeats-key-is-forgotten.md)
 - [`nodes replace` returned before the machine held anything (K6)](2027-01-07-replace-returned-early.md)
 - [A source with U+FFFD was stored, but the commands refused it](2027-01-07-replacement-character.md)
 - [`retract_if_found` was stored with no void there (K56)](2027-01-07-request-equals-its-items.md)
@@ -185,6 +198,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A folder with rescued rows and no label was taken for a backup](2027-01-07-rescued-rows-taken-for-a-backup.md)
 - [`disk.reserve` was overrun when another replica was down (K12, M2)](2027-01-07-reserve-overrun.md)
 - [A restart gave a node that is cut off a new hour](2027-01-07-restart-renews-the-hour.md)
+- [A corrected restore keeps failing on the first cold folder (open)](2027-01-07-restore-after-a-closed-cold-folder.md)
 - [Nodes were restored from different snapshots of one number](2027-01-07-restore-from-two-folders.md)
 - [A restore needed room for all cold files on the data disk](2027-01-07-restore-needs-room-for-cold-files.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
@@ -209,6 +223,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A rule that reached 59 days back failed after a long stop](2027-01-07-rule-fails-after-a-stop.md)
 - [A rule on a source that keeps sending never caught up](2027-01-07-rule-never-catches-up.md)
 - [After a fork, a watching rule skipped clicks](2027-01-07-rule-skips-clicks-after-a-fork.md)
+- [A rule was taken for an earlier one whose source was the text `null`](2027-01-07-rule-with-the-source-null.md)
 - [Four rules within the limits ended each control leader in turn](2027-01-07-rules-end-every-leader.md)
 - [No day sealed once a ledger shard had lost a seal in a fork](2027-01-07-seal-lost-in-a-fork.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
@@ -235,6 +250,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A start before the restore ended the new cluster](2027-01-07-start-before-restore.md)
 - [`status` blamed the clock of a node that was only starting (K62)](2027-01-07-starting-clock-blamed.md)
 - [After a restart with no quorum, `status` took only the `admin` token (M3)](2027-01-07-status-needs-the-admin-token.md)
+- [A retraction overlooks a second void whose stem ends like a path's (open in part)](2027-01-07-stem-that-ends-like-a-paths.md)
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
 - [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
@@ -250,6 +266,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [An undo missed a rescued void that was on its way to the log](2027-01-07-undo-during-a-rescue.md)
 - [The systemd unit didn't wait for other disks, and an upgrade dropped their paths](2027-01-07-unit-and-other-disks.md)
 - [Checks of `verify` that no test missed (T13)](2027-01-07-untested-refusals-of-verify.md)
+- [Past 200 verdicts, a void's cause can be another click (open)](2027-01-07-untold-void-names-another-click.md)
 - [`void` dropped a vendor's rows whose status was `duplicate`](2027-01-07-vendors-duplicates-dropped.md)
 - [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
@@ -260,6 +277,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Nothing guarded the way back for packed states and files (O6)](2027-01-07-way-back-unguarded.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [A node showed a withdrawn seal for over 30 s](2027-01-07-withdrawn-seal-in-the-cache.md)
+- [A fork's witness drops a log that it has set aside (open)](2027-01-07-witness-log-set-aside.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
 - [A wrong archive file was copied over a sound one](2027-01-07-wrong-file-over-a-sound-one.md)
 - [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)

@@ -6,6 +6,7 @@ import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -89,6 +90,24 @@ class FoundingTest {
         b.start();
 
         assertAllFounded(rig);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the founders that got a shard")
+    void alsoIfTwoFoundersGetOtherDataFoldersBeforeTheThirdHasRun() {
+        a.start();
+        b.start();
+        rig.runFor(500);
+        a.data.empty();
+        b.data.empty();
+
+        rig.nodes.forEach(Node::start);
+
+        assertThat(rig.nodes.stream()
+                        .filter(node -> !rig.await(node.identity.shards()).isEmpty())
+                        .count())
+                .as("the founders that got a shard")
+                .isGreaterThan(1);
     }
 
     /** If the list names the lost disk, the others found with it, and the new one joins them. */
