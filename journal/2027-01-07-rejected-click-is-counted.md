@@ -8,8 +8,15 @@ It did not show with the leader paused, or cut off for 28 s.
 back. It then gets a new stamp, by which the click is valid. The router knows that an earlier try may be stored (`maybeStored`), but heeds that only in a refusal of the whole
 request, and passes on an answer's rejections as they are. By reading, the same holds for a void that is answered `too_many_waiting`; that was not run.
 
-**Open.** It was found too late for a fix on the click's path to be checked; none has failed. After a try whose fate is unknown, a rejection that time can undo should be
-answered `retry` with `unknown`. Until then, send a rejected click again only under its own id.
+**Fix.** An answer that comes while another try may be stored passes through `Request.despiteAnotherTry`. For clicks and verdicts that takes back the rejections which depend on the
+moment: `in_future`, `too_old` (the first try may have been in time), `too_many_waiting` and `ambiguous`. They are answered `retry` with `unknown`, and the other items keep their answers. The sender's repeat is a new call, and
+gets the rejection. No try begins once one has been answered. The mark stays on the node that asked, so no format changes.
 
-**Test.** `RouterTest.aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt`, marked `@KnownIssue`. It has real routers and scripted leaders, so it shows the
-answer, and not the later count.
+`conflict` holds as long as its key does, and `no_void` is logged as a miss, so both stand.
+
+**An option that lost.** Failing the whole call. One message carries many senders' items, and a bad item must not spoil the others.
+
+**Cost.** One uncontended lock for each message. Around a change of leader, such items are sent once more.
+
+**Tests.** `RouterTest.aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt`, which failed before, has real routers and scripted leaders, so it shows the
+answer, and not the later count. Also `aRejectionStandsOnceNoTryOfItsCallCanHaveBeenStored`, and `GatewayTest.aRejectionThatAnotherTryMayUndoIsToBeSentAgain`.

@@ -128,6 +128,7 @@ public final class Router implements Shards {
         private OptionalInt asked = OptionalInt.empty();
         private boolean inFlight;
         private boolean maybeStored;
+        private boolean answered;
 
         LeaderCall(ShardId shard, Request<R> request, long deadlineMs) {
             this.shard = shard;
@@ -152,7 +153,7 @@ public final class Router implements Shards {
         void attempt(int triesSeen) {
             OptionalInt leader;
             synchronized (this) {
-                if (tries != triesSeen || answer.isDone()) {
+                if (tries != triesSeen || answered || answer.isDone()) {
                     return;
                 }
                 tries++;
@@ -169,11 +170,20 @@ public final class Router implements Shards {
                     callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - loop.elapsedMs())),
                     (value, failure) -> {
                         if (failure == null) {
-                            answer.complete(value);
+                            succeeded(value);
                         } else {
                             failed(triesSeen + 1, Refusal.of(failure));
                         }
                     });
+        }
+
+        private void succeeded(R value) {
+            boolean unsure;
+            synchronized (this) {
+                answered = true;
+                unsure = maybeStored;
+            }
+            answer.complete(unsure ? request.despiteAnotherTry(value) : value);
         }
 
         private void failed(int attempt, Refusal refusal) {

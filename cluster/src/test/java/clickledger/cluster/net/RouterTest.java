@@ -16,7 +16,6 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -107,7 +106,6 @@ class RouterTest {
 
     /** The first try gets its stamp when it arrives, and by then the click may be valid. */
     @Test
-    @KnownIssue(failsWith = "a click whose first try is still under way")
     void aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt() {
         Attempt click = new Attempt("c", 1, 1, ClickRules.MAX_AHEAD_MS + 1, 5, null);
         CompletableFuture<Void> asked = new CompletableFuture<>();
@@ -126,6 +124,26 @@ class RouterTest {
         assertThat(answer.join().status(0))
                 .as("a click whose first try is still under way")
                 .isNotEqualTo(ItemStatus.IN_FUTURE);
+    }
+
+    @Test
+    void aRejectionStandsOnceNoTryOfItsCallCanHaveBeenStored() {
+        CompletableFuture<?> rejection =
+                CompletableFuture.completedFuture(new Stored(0, new byte[] {ItemStatus.IN_FUTURE.code()}));
+        List<CompletableFuture<?>> answers = new ArrayList<>(List.of(
+                CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "no")),
+                rejection,
+                CompletableFuture.failedFuture(new Refusal(Refusal.Code.NOT_LEADER, "no")),
+                rejection));
+        nodes.getFirst().lead(1, answers::removeFirst);
+        Supplier<ItemStatus> send = () -> nodes.getFirst()
+                .router
+                .callLeader(SHARD, new StoreAttempts(new byte[0], 1), PATIENT_MS)
+                .join()
+                .status(0);
+
+        assertThat(send.get()).isEqualTo(ItemStatus.EARLY);
+        assertThat(send.get()).as("the sender's own repeat").isEqualTo(ItemStatus.IN_FUTURE);
     }
 
     @Test

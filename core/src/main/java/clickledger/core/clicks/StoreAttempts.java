@@ -23,4 +23,9 @@ public record StoreAttempts(byte[] rows, int count) implements Request<Stored>, 
         out.writeBytes(rows);
         out.fields().writeUnsigned(count);
     }
+
+    @Override
+    public Stored despiteAnotherTry(Stored answer) {
+        return answer.withRejectionsInDoubt();
+    }
 }

@@ -36,4 +36,9 @@ public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, b
         out.writeList(onlyIfFound, place -> out.fields().writeUnsigned(place));
         out.fields().writeUnsigned(onlyIfNew ? 1 : 0);
     }
+
+    @Override
+    public Stored despiteAnotherTry(Stored answer) {
+        return answer.withRejectionsInDoubt();
+    }
 }

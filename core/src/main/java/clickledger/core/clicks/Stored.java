@@ -16,6 +16,12 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
             "an event_time is over 5 min ahead of the cluster time, which is behind the machines' clocks;"
                     + " send it again, and have an operator run: clickledger clock";
 
+    private static final String WHY_IN_DOUBT =
+            "one try between the nodes got no answer and may be stored, though another was rejected; send it again";
+
+    /** In place of a status. Only the node that asked sets it, so it is never sent. */
+    private static final byte IN_DOUBT = -1;
+
     Stored(Packed.In in) {
         this(in.fields().readSigned(), in.readBytes());
     }
@@ -26,7 +32,25 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
         out.writeBytes(statuses);
     }
 
+    /** An item in doubt is {@link ItemStatus#EARLY}: it is too early to tell, and it must be sent again. */
     public ItemStatus status(int index) {
-        return ItemStatus.of(statuses[index]);
+        return statuses[index] == IN_DOUBT ? ItemStatus.EARLY : ItemStatus.of(statuses[index]);
+    }
+
+    /** For the sender of that item, which is {@link ItemStatus#EARLY}. */
+    public String whyEarly(int index) {
+        return statuses[index] == IN_DOUBT ? WHY_IN_DOUBT : WHY_EARLY;
+    }
+
+    /** Takes back the rejections that a try at another moment need not get. The others hold as long as their key does. */
+    Stored withRejectionsInDoubt() {
+        byte[] held = statuses.clone();
+        for (int item = 0; item < held.length; item++) {
+            switch (status(item)) {
+                case TOO_OLD, IN_FUTURE, AMBIGUOUS, TOO_MANY_WAITING -> held[item] = IN_DOUBT;
+                default -> {}
+            }
+        }
+        return new Stored(stampMs, held);
     }
 }

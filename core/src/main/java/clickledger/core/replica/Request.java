@@ -17,4 +17,9 @@ public interface Request<R> {
     default Lane lane() {
         return Lane.DATA;
     }
+
+    /** What still holds of an answer if another try of this request may have been stored, or may yet be. */
+    default R despiteAnotherTry(R answer) {
+        return answer;
+    }
 }

@@ -67,7 +67,8 @@ final class ClickPart extends Part {
                 results.add(ItemResult.untimely(indexOf(item), row.eventTimeMs(), stored.stampMs()));
             } else if (status == ItemStatus.EARLY) {
                 // An earlier try, whose answer was lost, may have stored it.
-                results.add(ItemResult.retry(indexOf(item), new Refusal(Refusal.Code.UNKNOWN, Stored.WHY_EARLY)));
+                results.add(ItemResult.retry(
+                        indexOf(item), new Refusal(Refusal.Code.UNKNOWN, stored.whyEarly(first + item))));
             } else if (status != ItemStatus.ACCEPTED) {
                 results.add(ItemResult.stored(indexOf(item), status));
             }

@@ -4,6 +4,7 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ final class VerdictPart extends Part {
             ItemStatus status = stored.status(first + item);
             if (status == ItemStatus.UNMATCHED && Collections.binarySearch(onlyIfFound, item) >= 0) {
                 results.add(ItemResult.voidCameLater(indexOf(item)));
+            } else if (status == ItemStatus.EARLY) {
+                results.add(ItemResult.retry(
+                        indexOf(item), new Refusal(Refusal.Code.UNKNOWN, stored.whyEarly(first + item))));
             } else if (status != ItemStatus.ACCEPTED) {
                 results.add(ItemResult.stored(indexOf(item), status));
             }

@@ -14,6 +14,7 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
@@ -129,6 +130,27 @@ class GatewayTest {
         assertThat(answer.json().get("accepted").asInt()).isEqualTo(2);
         assertThat(answer.json().at("/results/0"))
                 .isEqualTo(parse("{\"index\":1,\"status\":\"retry\",\"code\":\"" + code + "\",\"detail\":\"why\"}"));
+    }
+
+    @Test
+    void aRejectionThatAnotherTryMayUndoIsToBeSentAgain() {
+        Stored waiting = new Stored(NOW_MS, new byte[] {ItemStatus.TOO_MANY_WAITING.code()});
+        cluster.on(StoreVerdicts.class, (_, voids) -> voids.despiteAnotherTry(waiting));
+        cluster.on(StoreAttempts.class, (shard, rows) -> rows.despiteAnotherTry(cluster.store(shard, rows)));
+        List<String> ids = idsOn(0, "c").limit(3).toList();
+
+        Answer clicks = client.post(
+                "/v1/clicks",
+                "[" + click(ids.get(0), NOW_MS + 300_001) + "," + click(ids.get(1), NOW_MS - 86_400_001) + ","
+                        + click(ids.get(2)) + "]");
+        Answer voids = client.post("/v1/verdicts", "{\"verdict_id\":\"v\",\"click_id\":\"c\",\"action\":\"void\"}");
+
+        assertThat(clicks.json().get("accepted").asInt()).isOne();
+        assertThat(clicks.json().get("retry").asInt()).isEqualTo(2);
+        assertThat(List.of(clicks, voids)).allSatisfy(answer -> {
+            assertThat(answer.status()).isEqualTo(503);
+            assertThat(answer.json().at("/results/0").toString()).contains("retry", "unknown", "may be stored");
+        });
     }
 
     @Test
