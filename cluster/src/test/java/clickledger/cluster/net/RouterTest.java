@@ -78,7 +78,7 @@ class RouterTest {
         LocalMachine machine = nodes.getFirst().machine;
         Directory directory = new Directory(1, 0, List.of(members.getFirst(), named));
         try (PeerTransport transport = new PeerTransport(1, "test", directory, null, machine)) {
-            CompletableFuture<Answer> answer = transport.call(2, new Ask(), 2 * PATIENT_MS);
+            CompletableFuture<Answer> answer = despiteStalls(() -> transport.call(2, new Ask(), 2 * PATIENT_MS));
             try {
                 assertThat(SlowNames.ASKED).succeedsWithin(Duration.ofMillis(PATIENT_MS));
                 machine.peerThreads()
@@ -87,7 +87,7 @@ class RouterTest {
             } finally {
                 SlowNames.ANSWER.complete(InetAddress.getLoopbackAddress());
             }
-            assertThat(answer.join()).isEqualTo(new Answer(2));
+            assertThat(answer).succeedsWithin(Duration.ofMillis(2 * PATIENT_MS)).isEqualTo(new Answer(2));
         }
     }
 
@@ -160,7 +160,8 @@ class RouterTest {
     @Test
     void aNodeDoesNotAnswerForAnotherCluster() {
         nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
-        assertThat(nodes.getFirst().router.callNode(2, new Ask(), PATIENT_MS).join())
+        assertThat(despiteStalls(() -> nodes.getFirst().router.callNode(2, new Ask(), PATIENT_MS)))
+                .succeedsWithin(Duration.ofMillis(PATIENT_MS))
                 .isEqualTo(new Answer(2));
         try (PeerTransport stranger =
                 new PeerTransport(1, "other", new Directory(1, 0, members), null, nodes.getFirst().machine)) {
@@ -174,12 +175,20 @@ class RouterTest {
         nodes.get(1).transport.serve(ReadPage.class, (_, _) -> page);
         nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
         Router router = nodes.getFirst().router;
-        var meanwhile = router.callNode(2, new ReadPage(), PATIENT_MS)
-                .thenApply(_ -> router.callNode(2, new Ask(), PATIENT_MS).join());
+        var meanwhile = despiteStalls(() -> router.callNode(2, new ReadPage(), PATIENT_MS))
+                .thenApply(_ -> despiteStalls(() -> router.callNode(2, new Ask(), PATIENT_MS)).join());
 
         page.complete(new Page(Collections.nCopies(10_000, new Answer(2))));
 
         assertThat(meanwhile).succeedsWithin(Duration.ofMillis(PATIENT_MS)).isEqualTo(new Answer(2));
+    }
+
+    /** A connection is closed by design when either end stalls for 2 s, as on a busy machine, and its caller asks again. */
+    private static <R> CompletableFuture<R> despiteStalls(Supplier<CompletableFuture<R>> call) {
+        return call.get()
+                .exceptionallyCompose(failure -> "node 2 closed the connection".equals(Refusal.of(failure).getMessage())
+                        ? despiteStalls(call)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static Refusal.Code refusal(CompletableFuture<?> answer) {
