@@ -176,7 +176,8 @@ class RouterTest {
         nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
         Router router = nodes.getFirst().router;
         var meanwhile = despiteStalls(() -> router.callNode(2, new ReadPage(), PATIENT_MS))
-                .thenApply(_ -> despiteStalls(() -> router.callNode(2, new Ask(), PATIENT_MS)).join());
+                .thenApply(_ -> despiteStalls(() -> router.callNode(2, new Ask(), PATIENT_MS))
+                        .join());
 
         page.complete(new Page(Collections.nCopies(10_000, new Answer(2))));
 
@@ -186,7 +187,8 @@ class RouterTest {
     /** A connection is closed by design when either end stalls for 2 s, as on a busy machine, and its caller asks again. */
     private static <R> CompletableFuture<R> despiteStalls(Supplier<CompletableFuture<R>> call) {
         return call.get()
-                .exceptionallyCompose(failure -> "node 2 closed the connection".equals(Refusal.of(failure).getMessage())
+                .exceptionallyCompose(failure -> "node 2 closed the connection"
+                                .equals(Refusal.of(failure).getMessage())
                         ? despiteStalls(call)
                         : CompletableFuture.failedFuture(failure));
     }

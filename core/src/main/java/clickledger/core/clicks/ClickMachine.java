@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Turns a click shard's log into statuses, numbered batches and rolled segments. All three are a function of the
@@ -241,6 +242,11 @@ final class ClickMachine implements ShardState {
     @Override
     public Function<String, VerdictStory> verdictStories() {
         return verdicts.reader(stampMs());
+    }
+
+    @Override
+    public ToLongFunction<Verdict> voidPositions() {
+        return verdicts.voidPositions(stampMs());
     }
 
     Verdicts.Outlook verdictOutlook() {

@@ -42,7 +42,11 @@ import org.jspecify.annotations.Nullable;
  * reinstatements follow from each id's verdicts. It reads files, so use it off the loop.
  */
 record ChangeFinder(
-        BillingCalendar calendar, IdHistory history, Function<String, VerdictStory> verdicts, long turnsFrom) {
+        BillingCalendar calendar,
+        IdHistory history,
+        Function<String, VerdictStory> verdicts,
+        UntoldClicks untoldClicks,
+        long turnsFrom) {
     private static final int ATTEMPTS_A_STEP = 20_000;
 
     /** Fewer, since each may have kilobytes of reasons, and costs a read of its id's verdicts. */
@@ -181,7 +185,7 @@ record ChangeFinder(
             Change.Kind kind =
                     verdict.verdict().action() == Verdict.Action.VOID ? Change.Kind.VOID : Change.Kind.REINSTATE;
             return untoldFlip(
-                    verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), position, window);
+                    verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), verdict, window);
         }
         // An attempt has ended the wait of a void, and nothing tells of which.
         return history.search().attempts(ANY_CLICK, position, position + 1, 1).rows().stream()
@@ -191,16 +195,19 @@ record ChangeFinder(
     }
 
     private Optional<Found> untoldFlip(
-            String clickId, Change.Kind kind, Moment at, @Nullable Long verdictPosition, ClickFilter window) {
+            String clickId, Change.Kind kind, Moment at, @Nullable VerdictRow verdict, ClickFilter window) {
         if (turnsFrom == 0
                 || at.position() < turnsFrom
                 || !verdicts.apply(clickId).endsBefore(at.position())) {
             return Optional.empty();
         }
-        return clicksBefore(at.position() + 1, window, Set.of(clickId))
+        List<StoredAttempt> clicks = clicksBefore(at.position() + 1, window, Set.of(clickId))
                 .filter(click -> window.matchesAdvertiser(click.attempt().advertiserId())
                         && window.matchesAd(click.attempt().adId()))
-                .findAny()
+                .toList();
+        Long verdictPosition = verdict == null ? null : at.position();
+        return untoldClicks
+                .turnedBy(verdict, clicks)
                 .map(click -> new Found(
                         kind, at, keyOf(click), click.attempt().costMicros(), verdictPosition, at.position()));
     }

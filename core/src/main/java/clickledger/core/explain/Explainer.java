@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.explain.ChangeReads.Causes;
@@ -49,6 +50,12 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
     }
 
     private ChangeFinder finder() {
-        return new ChangeFinder(context.spec().calendar(), ids.history(), shard.verdictStories(), shard.turnsFrom());
+        IdHistory history = ids.history();
+        return new ChangeFinder(
+                context.spec().calendar(),
+                history,
+                shard.verdictStories(),
+                new UntoldClicks(history, shard.voidPositions()),
+                shard.turnsFrom());
     }
 }

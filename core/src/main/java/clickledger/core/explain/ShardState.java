@@ -1,7 +1,9 @@
 package clickledger.core.explain;
 
 import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.model.Verdict;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** What readers may ask of a click shard's present state. Call it on the loop. */
 public interface ShardState {
@@ -12,4 +14,7 @@ public interface ShardState {
 
     /** The result tells on any thread what the verdicts on a click id have done, up to now or later. */
     Function<String, VerdictStory> verdictStories();
+
+    /** The result tells on any thread where the void with a verdict's key was stored, or -1 if none holds it. */
+    ToLongFunction<Verdict> voidPositions();
 }

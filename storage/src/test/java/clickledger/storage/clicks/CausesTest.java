@@ -106,6 +106,57 @@ class CausesTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void pastTheToldVerdictsEachTurnNamesItsOwnOfTwoClicksInOneWindow() {
+        long sentMs = START_MS + DAY_MS - 5 * 60_000 + 20_000;
+        long windowMs = START_MS + DAY_MS;
+        Attempt first = new Attempt("twice", 17, 4211, windowMs, 5, null);
+        Attempt second = new Attempt("twice", 17, 4211, windowMs + 30_000, 7, null);
+        shard.advanceTo(sentMs);
+        shard.store(first, new Attempt("twice", 17, 4211, windowMs + 20_000, 5, null));
+        for (int n = 0; n < 100; n++) {
+            shard.store(Samples.voidOf("v" + n, "twice", null), retraction("v" + n));
+        }
+        assertThat(turnedBy(Samples.voidOf("before", "twice", null))).isEqualTo(first);
+        shard.advanceTo(second.eventTimeMs() + DAY_MS);
+        shard.store(Samples.voidOf("waits", "twice", null));
+        shard.store(second);
+
+        assertThat(turnedAt(end() - 1, Reason.FRAUD)).isEqualTo(second);
+        assertThat(turnedBy(retraction("before"))).isEqualTo(first);
+        assertThat(turnedBy(retraction("waits"))).isEqualTo(second);
+        assertThat(turnedBy(Samples.voidOf("latest", "twice", null))).isEqualTo(second);
+        assertThat(turnedBy(Samples.voidOf("by its duplicate", "twice", windowMs + 24_000)))
+                .isEqualTo(first);
+        assertThat(turnedBy(retraction("latest"))).isEqualTo(second);
+        assertThat(turnedBy(Samples.voidOf("exact", "twice", second.eventTimeMs())))
+                .isEqualTo(second);
+        assertThat(turnedBy(retraction("by its duplicate"))).isEqualTo(first);
+        assertThat(turnedBy(retraction("exact"))).isEqualTo(second);
+    }
+
+    private static Verdict retraction(String verdictId) {
+        return new Verdict(verdictId, "twice", Verdict.Action.RETRACT, null, null, "ann");
+    }
+
+    private Attempt turnedBy(Verdict verdict) {
+        shard.store(verdict);
+        return turnedAt(end() - 1, verdict.action() == Verdict.Action.VOID ? Reason.FRAUD : Reason.REINSTATED);
+    }
+
+    private Attempt turnedAt(long position, Reason reason) {
+        long nowMs = shard.call(new Search.ReadEnd()).stampMs();
+        int period = shard.spec().calendar().firstUncutPeriod(nowMs);
+        LedgerEntry entry = new LedgerEntry(
+                17, 4211, START_MS + DAY_MS, 1, reason, Amounts.ZERO, Amounts.ZERO, period, 1, nowMs, nowMs);
+        Publish.SourceRange range = new Publish.SourceRange(position, position + 1, nowMs, nowMs);
+        List<Change> causes = shard.call(new ChangeReads.ReadCauses(
+                        entry, Change.kindsIn(entry, List.of(entry)), range, position, 10, position))
+                .listed();
+        assertThat(causes).hasSize(1);
+        return causes.getFirst().click();
+    }
+
     /** With a click each day, so that segments roll and expire. */
     private void passDays(int first, int last) {
         for (int day = first; day <= last; day++) {

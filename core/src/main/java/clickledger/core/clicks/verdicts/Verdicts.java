@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Applies verdicts, and valid attempts, to the histories in a {@link VerdictStore}. It is deterministic. */
@@ -200,6 +201,16 @@ public final class Verdicts {
         return clickId -> HistoryCodec.decode(reader.get(clickId), stampMs).story();
     }
 
+    /** Gives on any thread the position of the void with a verdict's key, or -1. */
+    public ToLongFunction<Verdict> voidPositions(long stampMs) {
+        VerdictStore.Reader reader = store.reader();
+        Function<String, VerdictHistory> load = name -> HistoryCodec.decode(reader.get(name), stampMs);
+        return verdict -> {
+            VerdictKey key = key(load.apply(verdict.clickId()), verdict, stampMs, load);
+            return key.voidMs == VerdictKey.NEVER ? -1 : key.voidPosition;
+        };
+    }
+
     private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now) {
         if (status == ItemStatus.ACCEPTED || status == ItemStatus.DUPLICATE) {
             Open id = open(ClickIds.unpack(rows.array(), rows.start(row)), now.stampMs());
@@ -239,9 +250,14 @@ public final class Verdicts {
 
     /** Brings the verdict's key into the history: from where it was shed to, or else a new one. */
     private VerdictKey key(VerdictHistory history, Verdict verdict, long stampMs) {
+        return key(history, verdict, stampMs, name -> load(name, stampMs));
+    }
+
+    private static VerdictKey key(
+            VerdictHistory history, Verdict verdict, long stampMs, Function<String, VerdictHistory> load) {
         UUID keyId = VerdictKey.idOf(verdict.verdictId());
         if (!history.keys.containsKey(keyId) && stampMs - history.shedMs <= ClickRules.KEY_MEMORY_MS) {
-            history.keys.putAll(load(shedName(verdict.clickId(), keyId), stampMs).keys);
+            history.keys.putAll(load.apply(shedName(verdict.clickId(), keyId)).keys);
         }
         return history.key(keyId);
     }
