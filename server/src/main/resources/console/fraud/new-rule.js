@@ -136,15 +136,19 @@ async function preview(criteria, signal) {
 }
 
 /**
- * Takes the first key whose rule hasn't ended, so all tries share it, from any node's page. The node adds the token and the terms.
+ * Takes the first key that wasn't refused and whose rule hasn't ended, so all tries share it, from any node's page. The node adds the token and the terms.
  * @param {Api.Criteria} criteria
  * @param {Api.Rule[]} ended
  */
 async function create(criteria, ended) {
   for (let key = 0; ; key++) {
-    /** @type {Api.Rule} */
-    const rule = await write("/v1/rules", criteria, { "Idempotency-Key": `console-${key}` });
-    if (!ended.some((old) => old.rule_id === rule.rule_id)) return rule;
+    try {
+      /** @type {Api.Rule} */
+      const rule = await write("/v1/rules", criteria, { "Idempotency-Key": `console-${key}` });
+      if (!ended.some((old) => old.rule_id === rule.rule_id)) return rule;
+    } catch (error) {
+      if (!(error instanceof Error && error.message.endsWith("give a new Idempotency-Key"))) throw error;
+    }
   }
 }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -422,6 +423,30 @@ class ConsoleTruthTest {
         sendTheHeldTry();
 
         browser.seesIn("body", "The late try found it retracted");
+    }
+
+    @Test
+    void aRuleThatWasRefusedCanBeAppliedOnceThereIsRoom() {
+        storeClicks(153, "no-room");
+        List<Long> others = new ArrayList<>();
+        for (long advertiser = 9000; ; advertiser++) {
+            Map<String, Object> terms =
+                    Map.of("from", "2027-11-09T12:00:00Z", "to", "2027-11-20T12:00:00Z", "advertiser_id", advertiser);
+            Api.Answer made = ManualCluster.eventually()
+                    .until(() -> cluster.node(1).post("/v1/rules", terms), answer -> answer.status() < 429);
+            if (made.status() == 409) {
+                break;
+            }
+            others.add(made.json().required("rule_id").asLong());
+        }
+        applyInThePage(153);
+        browser.sees("may be applying or watching");
+        others.forEach(rule -> change("/v1/rules/" + rule + "/retract", null));
+        browser.reload();
+
+        applyInThePage(153);
+
+        browser.sees("Clicks voided 1", "Retract this rule");
     }
 
     private static void applyWithNoAnswer(long advertiser) {

@@ -14,7 +14,8 @@ public final class RuleRequests {
 
     /**
      * A repeat with the same {@code key} gives the rule that the first made. So does one with the same terms by the same
-     * caller, unless that rule has failed or was retracted: a client can't know whether its first try took effect.
+     * caller, unless that rule has failed or was retracted: a client can't know whether its first try took effect. From format
+     * version 2 on, a key that was answered with a rule keeps that rule, and one that was refused makes none.
      */
     @Format("rules.create")
     public record Create(String key, RuleTerms terms, String by) implements Request<Rule> {}

@@ -24,13 +24,14 @@ public final class RuleRewind {
     public static byte[] between(byte[] earlier, byte[] later, ClusterSpec spec) {
         List<Stored> before = Wire.decode(earlier, Saved.class).rules();
         List<Stored> rewound = new ArrayList<>();
-        for (Stored now : Wire.decode(later, Saved.class).rules()) {
+        Saved latest = Wire.decode(later, Saved.class);
+        for (Stored now : latest.rules()) {
             Stored then = rewound.size() < before.size()
                     ? before.get(rewound.size())
                     : Stored.created(now.key(), now.rule(), spec.clickShards());
             rewound.add(rewind(now, then, spec.calendar()));
         }
-        return Wire.encode(new Saved(rewound));
+        return Wire.encode(new Saved(rewound, latest.answers()));
     }
 
     private static Stored rewind(Stored now, Stored then, BillingCalendar calendar) {

@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard's fraud rules. On the leader, a {@link RuleRunner} works on each that is unfinished. */
@@ -33,6 +34,10 @@ public final class RuleTable implements Concern {
 
     @Format("rules.log.created")
     record Created(String key, RuleTerms terms, Act act) implements Entry {}
+
+    /** Unlike a bare {@link Created}, it has the rule's reach checked, and leaves its key if it makes no rule. */
+    @Format(value = "rules.log.requested", since = 2)
+    record Requested(Created created) implements Entry {}
 
     @Format("rules.log.retracted")
     record Retracted(long id, Act act) implements Entry {}
@@ -75,7 +80,7 @@ public final class RuleTable implements Concern {
     }
 
     @Format("rules.checkpoint")
-    record Saved(List<Stored> rules) {}
+    record Saved(List<Stored> rules, @Since(2) @Nullable List<AnsweredKeys.Answer> answers) {}
 
     private static final int MAX_RULES = 100_000;
 
@@ -95,6 +100,7 @@ public final class RuleTable implements Concern {
     private final BurstRoom room;
     private final Previews previews;
     private final List<Stored> rules = new ArrayList<>();
+    private final AnsweredKeys answered = new AnsweredKeys();
     private final SortedMap<Long, RuleRunner> runners = new TreeMap<>();
     private final Set<Long> reviewing = new HashSet<>();
     private boolean leading;
@@ -105,7 +111,11 @@ public final class RuleTable implements Concern {
         room = new BurstRoom(heapBytes);
         previews = new Previews(control.replica(), room);
         if (saved != null) {
-            rules.addAll(Wire.decode(saved, Saved.class).rules());
+            Saved state = Wire.decode(saved, Saved.class);
+            rules.addAll(state.rules());
+            if (state.answers() != null) {
+                state.answers().forEach(answered::note);
+            }
         }
     }
 
@@ -114,6 +124,7 @@ public final class RuleTable implements Concern {
         try {
             return switch ((Entry) entry) {
                 case Created created -> create(created);
+                case Requested requested -> answer(requested.created());
                 case Retracted retracted -> retract(retracted);
                 case Mended mended -> askForReviews(mended.period());
                 case Adopted adopted -> adopt(stored(adopted.id()));
@@ -126,7 +137,7 @@ public final class RuleTable implements Concern {
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(rules));
+        return Wire.encode(new Saved(rules, answered.saved()));
     }
 
     @Override
@@ -134,8 +145,14 @@ public final class RuleTable implements Concern {
         return switch (request) {
             case RuleRequests.Create create ->
                 log(nowMs -> {
-                    create.terms().requireWithinReach(nowMs);
-                    return new Created(create.key(), create.terms(), new Act(nowMs, create.by()));
+                    Created created = new Created(create.key(), create.terms(), new Act(nowMs, create.by()));
+                    if (control.replica().formatVersion() >= 2) {
+                        return new Requested(created);
+                    }
+                    if (ruleOfKey(create.key()) == null) {
+                        create.terms().requireWithinReach(nowMs);
+                    }
+                    return created;
                 });
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
@@ -197,12 +214,52 @@ public final class RuleTable implements Concern {
         return control.read(() -> entryAt.apply(clock.nowMsOrRefuse())).thenCompose(this::propose);
     }
 
-    private Rule create(Created entry) {
-        for (Stored known : rules) {
-            if (known.key().equals(entry.key()) || repeats(entry, known.rule())) {
-                return known.rule();
-            }
+    private Rule answer(Created entry) {
+        Rule known = ruleOfKey(entry.key());
+        if (known != null) {
+            return known;
         }
+        Rule same = first(stored -> repeats(entry, stored.rule()));
+        if (same != null) {
+            answered.note(new AnsweredKeys.Answer(entry.key(), same.id()));
+            return same;
+        }
+        try {
+            entry.terms().requireWithinReach(entry.act().atMs());
+            requireRoom(entry.terms());
+        } catch (Refusal refusal) {
+            answered.note(new AnsweredKeys.Answer(entry.key(), null));
+            throw refusal;
+        }
+        if (answered.find(entry.key()) != null) {
+            // The console knows the last words.
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "this request was refused before; to make the rule now, give a new Idempotency-Key");
+        }
+        return add(entry);
+    }
+
+    private Rule create(Created entry) {
+        Rule known = first(stored -> stored.key().equals(entry.key()) || repeats(entry, stored.rule()));
+        if (known != null) {
+            return known;
+        }
+        requireRoom(entry.terms());
+        return add(entry);
+    }
+
+    private @Nullable Rule ruleOfKey(String key) {
+        AnsweredKeys.Answer answer = answered.find(key);
+        Long id = answer == null ? null : answer.ruleId();
+        return id != null ? stored(id).rule() : first(stored -> stored.key().equals(key));
+    }
+
+    private @Nullable Rule first(Predicate<Stored> test) {
+        return rules.stream().filter(test).findFirst().map(Stored::rule).orElse(null);
+    }
+
+    private void requireRoom(RuleTerms terms) {
         List<Rule> voiding =
                 rules.stream().map(Stored::rule).filter(Rule::isVoiding).toList();
         long withLimit = voiding.stream()
@@ -210,13 +267,16 @@ public final class RuleTable implements Concern {
                 .count();
         if (rules.size() == MAX_RULES
                 || voiding.size() >= MAX_VOIDING
-                || (entry.terms().maxClicksPerMinute() != null && withLimit >= MAX_VOIDING_WITH_LIMIT)) {
+                || (terms.maxClicksPerMinute() != null && withLimit >= MAX_VOIDING_WITH_LIMIT)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING
                             + " may be applying or watching, " + MAX_VOIDING_WITH_LIMIT
                             + " of them with max_clicks_per_minute");
         }
+    }
+
+    private Rule add(Created entry) {
         Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
         rules.add(Stored.created(entry.key(), rule, control.replica().spec().clickShards()));
         runIfUnfinished(rules.getLast());

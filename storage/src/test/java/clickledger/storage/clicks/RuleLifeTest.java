@@ -24,7 +24,6 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -493,7 +492,6 @@ class RuleLifeTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the rule that a late try gives")
     void aKeyThatWasAnsweredWithAnExistingRuleDoesNotBringItBack() {
         click(1, START_MS, 3);
         create(of(1));
@@ -508,6 +506,35 @@ class RuleLifeTest {
 
         assertThat(late.id()).as("the rule that a late try gives").isOne();
         assertThat(shard.netClicks()).isEqualTo(3);
+    }
+
+    @Test
+    void aLateTryOfARefusedRequestMakesNoRule() {
+        IntStream.rangeClosed(1, 4).forEach(advertiser -> create(limited(advertiser, 5)));
+        RuleRequests.Create noRoom = new RuleRequests.Create("no room", limited(5, 5), "ann");
+        RuleRequests.Create tooFar =
+                new RuleRequests.Create("too far", between(START_MS, START_MS + 30 * DAY_MS + 1), "ann");
+        assertThatThrownBy(() -> control.ask(noRoom)).hasMessageContaining("may be applying");
+        assertThatThrownBy(() -> control.ask(noRoom)).hasMessageContaining("may be applying");
+        assertThatThrownBy(() -> control.ask(tooFar)).hasMessageContaining("30 days ahead");
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        moveTo(START_MS + 1);
+
+        assertThatThrownBy(() -> control.ask(noRoom)).hasMessageContaining("refused before");
+        assertThatThrownBy(() -> control.ask(tooFar)).hasMessageContaining("refused before");
+        assertThat(create(limited(5, 5)).id()).isEqualTo(5);
+        assertThat(control.ask(noRoom).id()).isEqualTo(5);
+    }
+
+    @Test
+    void aRepeatGetsItsRuleThoughItsStartIsNowOutOfReach() {
+        moveTo(START_MS + 59 * DAY_MS);
+        RuleRequests.Create request = new RuleRequests.Create("key", of(1), "ann");
+        control.ask(request);
+        moveTo(START_MS + 59 * DAY_MS + 1);
+
+        assertThat(control.ask(request).id()).isOne();
+        assertThat(create(of(1)).id()).isOne();
     }
 
     @Test
