@@ -3,7 +3,8 @@ package clickledger.cli.local;
 import clickledger.cli.node.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
@@ -36,9 +37,15 @@ public final class LocalPorts {
                 .findFirst();
     }
 
+    /**
+     * It binds and doesn't listen, which takes the port from nobody. A listener would, even after it is closed, while a child process
+     * that is being started holds a copy.
+     */
     private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            return true;
         } catch (IOException _) {
             return false;
         }
