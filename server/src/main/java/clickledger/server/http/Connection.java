@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -226,20 +225,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 next.clientLeft(true);
             }
             Futures.orLog(
-                    dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), this::unlessStopped));
+                    dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop::unlessStopped));
         }
         return true;
-    }
-
-    /** A server that has stopped has closed this connection, so nobody waits for what comes later. */
-    private void unlessStopped(Runnable task) {
-        try {
-            loop.execute(task);
-        } catch (RejectedExecutionException e) {
-            if (!loop.isShuttingDown()) {
-                throw e;
-            }
-        }
     }
 
     private void answered(Exchange exchange, Reply reply) {

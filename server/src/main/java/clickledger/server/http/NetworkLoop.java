@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -36,6 +37,17 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
      */
     public Executor endOfRound() {
         return endOfRound;
+    }
+
+    /** A server that has stopped has closed its connections, so nobody waits for what comes later. */
+    void unlessStopped(Runnable task) {
+        try {
+            execute(task);
+        } catch (RejectedExecutionException e) {
+            if (!isShuttingDown()) {
+                throw e;
+            }
+        }
     }
 
     private void atEndOfRound(Runnable task) {

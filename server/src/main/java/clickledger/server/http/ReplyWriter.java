@@ -153,7 +153,7 @@ final class ReplyWriter {
                                         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                             }
                         },
-                        channel.eventLoop()));
+                        ((NetworkLoop) channel.eventLoop())::unlessStopped));
     }
 
     private ChannelFuture send(ChannelOutboundInvoker to, Object message, int contentBytes) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Optional;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
@@ -18,18 +19,29 @@ class LateAnswerTest {
     @Test
     void anAnswerThatComesAfterTheServerHasStoppedIsNoError() {
         CompletableFuture<Reply> answer = new CompletableFuture<>();
+        assertNoError(answer, answer, () -> answer.complete(new Reply(200, "text/plain", Map.of(), new byte[0], null)));
+    }
+
+    @Test
+    void norIsTheNextPieceOfADownload() {
+        CompletableFuture<Optional<byte[]>> piece = new CompletableFuture<>();
+        Reply download = new Reply(200, "text/plain", Map.of(), new byte[1], () -> piece);
+        assertNoError(CompletableFuture.completedFuture(download), piece, () -> piece.complete(Optional.empty()));
+    }
+
+    private static void assertNoError(CompletableFuture<Reply> answer, CompletableFuture<?> awaited, Runnable late) {
         Route slow = Route.get("/v1/slow", "An answer, later").to("text/plain", _ -> answer);
         try (FakeCluster cluster = new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(slow))) {
             Thread.startVirtualThread(() -> {
                 var _ = catchThrowable(() -> cluster.client().get("/v1/slow"));
             });
-            await().until(() -> answer.getNumberOfDependents() > 0);
+            await().until(() -> awaited.getNumberOfDependents() > 0);
         }
         ByteArrayOutputStream log = new ByteArrayOutputStream();
         PrintStream real = System.err;
         System.setErr(new PrintStream(log, true, UTF_8));
         try {
-            answer.complete(new Reply(200, "text/plain", Map.of(), new byte[0], null));
+            late.run();
         } finally {
             System.setErr(real);
         }
