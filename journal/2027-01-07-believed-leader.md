@@ -27,6 +27,7 @@ A checksum guards a batch's number and times from there to each ledger replica. 
 A delivered batch gains a field in format version 2, and nothing waits before that version. With one of three down, a dispute holds figures back for about 20 s and two replays.
 
 **What is left.** A leader is believed while no other replica serves within 3 s of it. Its sums of a batch are not compared, and neither is a batch that comes from a checkpoint.
+`UnconfirmedValueTest.anEntryThatIsShownWhileTheFollowersLagStays` is the expected failure: the followers' publishes wait, and the wrong entry that a reader gets after 4 s is later replaced.
 
 **An earlier attempt, for totals below zero.** The ledger read each window's total before it entered a void or a reinstatement, and left out an entry that the window could not cover.
 That is not enough, since a recount's entry goes below zero too when the next day has already taken the same click back. So a publish before each round of adjustments gave the next period what a window lacked, for that period's recount to take back.

@@ -31,6 +31,7 @@ The shard serves nothing during that replay, which covers all the time that it w
 Followers that serve but lag cause no replay, or one node down and one slow disk would stop a shard at each backup. A second instance that replays beside the first would spare the pause, but needs the id index's memory twice; it was not built.
 
 **What is left.** A checkpoint is still stored unconfirmed if a majority serves and nobody confirms it, in 20 s while it is wanted and otherwise in 10 minutes. So is a wrong value that a replay makes again, or first.
+`UnconfirmedValueTest.aWrongCheckpointIsNotStoredWhileTheFollowersServeAndConfirmNothing` is the expected failure for the 20 s. `norWhileTheyKeepUp` is the same without the followers' delay, and passes.
 
 **Wrong guesses.** A wanted checkpoint first waited only 3 s, and one run in 3,600 copied a wrong one during a short cut. In another, the next checkpoint made a wrong claim anew before anybody had objected, and the wrong checkpoint passed; such a one is now skipped.
 At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.

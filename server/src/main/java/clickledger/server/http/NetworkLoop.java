@@ -1,6 +1,5 @@
 package clickledger.server.http;
 
-import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -9,6 +8,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 
 /** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
 public final class NetworkLoop extends SingleThreadIoEventLoop {

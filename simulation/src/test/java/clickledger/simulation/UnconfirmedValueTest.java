@@ -1,0 +1,168 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.ledger.EntryReads.ReadEntries;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A ledger leader makes a wrong value, while its followers serve and some of their work waits. */
+class UnconfirmedValueTest {
+    private static final Setup SETUP = Setup.small(16, false, 200);
+    private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
+
+    private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
+    private final Set<Integer> lagging = new HashSet<>();
+    private World world;
+    private Inspector inspector;
+    private Member leader;
+
+    /** The leader's wrong checkpoint has this earlier state. */
+    private Checkpoint stale;
+
+    @Test
+    @KnownIssue(failsWith = "the entries that were read before the mend")
+    void anEntryThatIsShownWhileTheFollowersLagStays() {
+        start(real -> WrongValue.LEDGER_ENTRY.in(real, trigger), this::withLatePublishes);
+        holdFollowersBack();
+        trigger.arm(world);
+        click();
+        awaitFault();
+        world.scheduler().runFor(4000);
+        List<LedgerEntry> shown = entries();
+        lagging.clear();
+        world.scheduler().runFor(30_000);
+
+        assertThat(entries())
+                .hasSize(1)
+                .as("the entries that were read before the mend")
+                .containsAll(shown);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "whether the leader stores its wrong checkpoint")
+    void aWrongCheckpointIsNotStoredWhileTheFollowersServeAndConfirmNothing() {
+        assertNoWrongCheckpointIsStored(true);
+    }
+
+    @Test
+    void norWhileTheyKeepUp() {
+        assertNoWrongCheckpointIsStored(false);
+    }
+
+    private void assertNoWrongCheckpointIsStored(boolean followersLag) {
+        start(real -> real, this::withLateCheckpoints);
+        inspector.ask(LEDGER, new SaveCheckpoint());
+        world.scheduler().runFor(5000);
+        stale = leader.disk().checkpoint();
+        click();
+        world.scheduler().runFor(5000);
+        if (followersLag) {
+            holdFollowersBack();
+        }
+        trigger.arm(world);
+        long index = inspector.ask(LEDGER, new SaveCheckpoint()).index();
+        awaitFault();
+        boolean storesIt = world.scheduler()
+                .runUntil(
+                        () -> {
+                            Checkpoint stored = leader.disk().checkpoint();
+                            return stored != null
+                                    && stored.index() >= index
+                                    && Arrays.equals(stored.state(), stale.state());
+                        },
+                        30_000);
+
+        assertThat(world.group(LEDGER).members()).allMatch(Member::serving);
+        assertThat(storesIt)
+                .as("whether the leader stores its wrong checkpoint")
+                .isFalse();
+    }
+
+    private void start(UnaryOperator<Replica.Factory> fault, UnaryOperator<ReplicaContext> late) {
+        UnaryOperator<Replica.Factory> tamper =
+                real -> Interposer.around(Replica.Factory.class, fault.apply(real), (method, arguments, call) -> {
+                    if (method.equals("open")
+                            && arguments[0] instanceof ReplicaContext context
+                            && context.shard().equals(LEDGER)) {
+                        arguments[0] = late.apply(context);
+                    }
+                    return call.get();
+                });
+        world = new Schedule(0, SETUP, tamper).world();
+        inspector = new Inspector(world);
+        inspector.ask(ShardId.click(0), new ReadClickStatus());
+        world.scheduler().runFor(60_000);
+        leader = world.group(LEDGER).leaders().getFirst();
+    }
+
+    private void holdFollowersBack() {
+        world.nodes().stream().filter(node -> !node.equals(leader.node())).forEach(node -> lagging.add(node.id()));
+    }
+
+    private void click() {
+        Attempt click = new Attempt("c", 1, 1, SETUP.spec().createdAtMs(), 250_000, null);
+        inspector.ask(ShardId.click(0), new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
+    }
+
+    private void awaitFault() {
+        world.scheduler().runUntil(() -> trigger.victim() != null, Inspector.PATIENCE_MS);
+        assertThat(trigger.victim()).isEqualTo(leader);
+    }
+
+    private ReplicaContext withLatePublishes(ReplicaContext context) {
+        Loop late = Interposer.wrap(
+                Loop.class,
+                context.loop(),
+                "background",
+                (work, background) -> onceCaughtUp(context, () -> background.apply(work)));
+        return Interposer.wrap(ReplicaContext.class, context, "loop", (_, _) -> late);
+    }
+
+    private ReplicaContext withLateCheckpoints(ReplicaContext context) {
+        return Interposer.wrap(
+                ReplicaContext.class,
+                context,
+                "save",
+                (checkpoint, save) -> trigger.fires(context)
+                        ? save.apply(new Checkpoint(((Checkpoint) checkpoint).index(), stale.state(), stale.files()))
+                        : onceCaughtUp(context, () -> save.apply(checkpoint)));
+    }
+
+    private CompletableFuture<?> onceCaughtUp(ReplicaContext context, Supplier<Object> work) {
+        if (!lagging.contains(context.node())) {
+            return (CompletableFuture<?>) work.get();
+        }
+        CompletableFuture<Object> later = new CompletableFuture<>();
+        context.loop().schedule(100, () -> later.complete(null));
+        return later.thenCompose(_ -> onceCaughtUp(context, work));
+    }
+
+    private List<LedgerEntry> entries() {
+        return inspector
+                .ask(LEDGER, new ReadEntries(1, null, TimeRange.ALL, null, Readers.EVERYTHING))
+                .entries();
+    }
+}
