@@ -16,5 +16,12 @@ gateway's own node and names the time, an acceptance names its gap, and lost dis
 
 **Cost.** One more read for each change, and one log entry for a change that changes nothing.
 
-**Still open.** A cluster that writes format version 1 sends the bare change, which is all that the last release reads. And an HTTP request that its client has given up may still reach a gateway later, which takes it for a new one.
-Ending that needs a version in the request.
+**Still open.** A cluster that writes format version 1 sends the bare change, which is all that the last release reads. `noLateTryUndoesALaterChangeBeforeTheUpgradeIsFinished` shows it. Late HTTP requests have
+[their own entry](2027-01-07-overtaken-change-made-again.md).
+
+**Why that can't be fixed while the last release may lead.** Its leader makes any bare change whenever it arrives, and the message has no field for a version or a time. An unknown field is an error there.
+So each message that can drain a node can also do it late. These ways round were thought through, and none was built:
+
+- Refusing changes until the upgrade is finished. A finish needs every node up, so a machine that dies meanwhile could never be replaced.
+- Resetting the socket of a try that is given up. That misses bytes which lie in a paused leader's buffer already.
+- Sending the version to a leader of the new release. That is possible, and would narrow the bug to the time in which an old node leads or is the gateway. It can't end it.

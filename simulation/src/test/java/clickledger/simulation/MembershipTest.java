@@ -231,6 +231,25 @@ class MembershipTest {
                                 .isEmpty()));
     }
 
+    /** Each change waits for the silent node's word, and each repeat raises the version meanwhile. */
+    @Test
+    void aSilentNodesRemovalEndsWhileItIsAskedForAgainAndAgain() {
+        found(3);
+        enlist().start();
+        await(() -> world.agreesOnRoster() && world.groups().stream().allMatch(Group::isPlaced));
+        int silent = world.group(ShardId.CONTROL).leaders().getFirst().node().id() % 3 + 1;
+        world.node(silent).pause();
+        scheduler.runFor(10_000);
+        RosterChange removal = new RosterChange.Remove(List.of(silent));
+
+        Roster roster = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
+        for (int repeat = 0; repeat < 100 && roster.find(silent).isPresent(); repeat++) {
+            roster = inspector.ask(ShardId.CONTROL, new RosterChange.AtVersion(roster.version(), removal));
+        }
+
+        assertThat(roster.find(silent)).isEmpty();
+    }
+
     /** Two nodes, such that the first shard to move onto the dead one comes before a shard that has it already, and must move too. */
     private static int[] deadAndDrained(Roster before) {
         for (int drained = 1; drained <= 5; drained++) {

@@ -57,8 +57,8 @@ final class Enlisting {
         LocalCluster cluster = LocalCluster.open(directory);
         int slot = cluster.freeSlot();
         Member planned = cluster.memberInSlot(slot);
-        JsonNode nodes = client.postRepeatable(
-                NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+        JsonNode nodes = NodeChange.post(
+                client, NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
         LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
         RosterCopy.write(node.configDir(), addresses(nodes));
         SeenTokens.forget(new LocalDisk(node.configDir()));
@@ -149,7 +149,7 @@ final class Enlisting {
         }
         AdminFolder admin = new AdminFolder(directory);
         rehearse(admin, address, out, settings);
-        JsonNode nodes = client.postRepeatable(path, request);
+        JsonNode nodes = NodeChange.post(client, path, request);
         int id = idAt(nodes, planned.url());
         admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));

@@ -132,7 +132,7 @@ public final class NodesCommand {
                 client -> Removal.of(
                         IntStream.of(ids).boxed().toList(),
                         client.get(NodeProgress.PATH),
-                        all -> client.postRepeatable(NodeProgress.PATH + "/remove", Map.of("nodes", all)),
+                        all -> NodeChange.post(client, NodeProgress.PATH + "/remove", Map.of("nodes", all)),
                         id -> assign(client, id, "leaving"),
                         common.output));
         Enlisting.forgetRemoved(common.cluster, result);
@@ -141,11 +141,11 @@ public final class NodesCommand {
     @Command(name = "replicas", description = "Set how many replicas each shard has.")
     void replicas(@Parameters(paramLabel = "N", description = "3 to 9.") int replicas, @Mixin Common common)
             throws IOException {
-        run(common, client -> client.postRepeatable("/v1/replicas", Map.of("replicas", replicas)));
+        run(common, client -> NodeChange.post(client, "/v1/replicas", Map.of("replicas", replicas)));
     }
 
     private static void assign(ClickLedgerClient client, int id, String duty) {
-        client.postRepeatable(NodeProgress.PATH + "/" + id + "/duty", Map.of("duty", duty));
+        NodeChange.post(client, NodeProgress.PATH + "/" + id + "/duty", Map.of("duty", duty));
     }
 
     private static JsonNode run(Common common, Change change) throws IOException {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -26,14 +27,24 @@ final class Mover {
 
     private final ReplicaContext context;
     private final Supplier<Roster> rosters;
+    private final LongSupplier lastChange;
     private final Supplier<CompletableFuture<?>> catchUp;
     private final Set<ShardId> settled = new HashSet<>();
     private long settledVersion = -1;
+    private long offeredVersion;
     private long recheckAtMs;
     private TermScope term;
 
-    /** @param catchUp what begins each round, so that no replica is moved to an outdated target */
-    Mover(ReplicaContext context, Supplier<Roster> rosters, Supplier<CompletableFuture<?>> catchUp) {
+    /**
+     * @param lastChange a version since which nothing but the version has changed
+     * @param catchUp what begins each round, so that no replica is moved to an outdated target
+     */
+    Mover(
+            ReplicaContext context,
+            Supplier<Roster> rosters,
+            LongSupplier lastChange,
+            Supplier<CompletableFuture<?>> catchUp) {
+        this.lastChange = lastChange;
         this.catchUp = catchUp;
         this.context = context;
         this.rosters = rosters;
@@ -58,10 +69,14 @@ final class Mover {
         if (roster.version() == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        if (roster.version() != settledVersion || context.loop().elapsedMs() >= recheckAtMs) {
-            settledVersion = roster.version();
+        boolean anew = lastChange.getAsLong() > settledVersion || context.loop().elapsedMs() >= recheckAtMs;
+        if (anew) {
+            settledVersion = lastChange.getAsLong();
             recheckAtMs = context.loop().elapsedMs() + RECHECK_MS;
             settled.clear();
+        }
+        if (anew || roster.version() != offeredVersion) {
+            offeredVersion = roster.version();
             Futures.mayBeRefused(context.shards().callNode(context.node(), new RosterCopy.Offer(roster), TIMEOUT_MS));
         }
         if (settled.size() == roster.targets().size()) {
@@ -74,7 +89,7 @@ final class Mover {
         List<CompletableFuture<?>> steps = new ArrayList<>();
         for (Target target : roster.targets()) {
             if (!settled.contains(target.shard()) && claim(target, receiving)) {
-                steps.add(step(target, roster.version()));
+                steps.add(step(target, settledVersion));
             }
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));

@@ -25,6 +25,9 @@ public final class RosterKeeper implements Concern {
     private final boolean chosenAtCreation;
     private Roster roster;
 
+    /** Since this version only the version has changed. It may be too high, and differ between replicas. */
+    private long lastChange;
+
     /** For a cluster whose replicas were chosen at creation. */
     public RosterKeeper(ControlContext control, byte @Nullable [] saved, Roster founding) {
         this(control, saved, founding, true);
@@ -35,9 +38,11 @@ public final class RosterKeeper implements Concern {
         this.chosenAtCreation = chosenAtCreation;
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
+        lastChange = roster.version();
         mover = new Mover(
                 control.replica(),
                 () -> roster,
+                () -> lastChange,
                 () -> catchUpWith(List.of(control.replica().node())));
     }
 
@@ -46,6 +51,9 @@ public final class RosterKeeper implements Concern {
         Roster next = (Roster) entry;
         boolean follows = next.version() == roster.version() + 1;
         if (follows) {
+            if (!next.equals(roster.withVersion(next.version()))) {
+                lastChange = next.version();
+            }
             roster = next;
         }
         return follows;
@@ -62,7 +70,7 @@ public final class RosterKeeper implements Concern {
                 ? control.replica()
                         .readBarrier()
                         .thenCompose(_ -> catchUpFor(change))
-                        .thenCompose(_ -> make(change))
+                        .thenCompose(_ -> make(renewed(change)))
                 : null;
     }
 
@@ -109,6 +117,13 @@ public final class RosterKeeper implements Concern {
         return roster.version() >= known.version()
                 ? CompletableFuture.completedFuture(null)
                 : control.propose(known.withVersion(roster.version() + 1)).thenCompose(_ -> logUpTo(known));
+    }
+
+    /** Requests that changed nothing have raised the version, but unsettled no shard. */
+    private RosterChange renewed(RosterChange change) {
+        return change instanceof RosterChange.Dismiss(long settledVersion) && settledVersion >= lastChange
+                ? new RosterChange.Dismiss(Math.max(settledVersion, roster.version()))
+                : change;
     }
 
     private CompletableFuture<Roster> make(RosterChange change) {

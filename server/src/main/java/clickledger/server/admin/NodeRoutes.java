@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -52,20 +54,25 @@ public final class NodeRoutes {
     record Address(
             @Nullable String peerAddress,
             @Nullable String url,
-            @Nullable String zone) {}
+            @Nullable String zone,
+            @Nullable Long version) {}
 
     /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
     record Successor(
             @Nullable String peerAddress,
             @Nullable String url,
             @Nullable String zone,
-            @Nullable Integer generation) {}
+            @Nullable Integer generation,
+            @Nullable Long version) {}
 
-    record DutySetting(@Nullable String duty) {}
+    record DutySetting(@Nullable String duty, @Nullable Long version) {}
 
-    record Leavers(@Nullable List<@Nullable Integer> nodes) {}
+    record Leavers(
+            @Nullable List<@Nullable Integer> nodes,
+            @Nullable Long version) {}
 
-    record ReplicaCount(@Nullable Integer replicas) {}
+    record ReplicaCount(
+            @Nullable Integer replicas, @Nullable Long version) {}
 
     public NodeRoutes(NodeServices node) {
         this.node = node;
@@ -78,7 +85,7 @@ public final class NodeRoutes {
                 Route.post("/v1/nodes", "Add a node")
                         .audited()
                         .takes(Address.class)
-                        .json(Nodes.class, call -> audited(call, checked(call.json(Address.class)))),
+                        .json(Nodes.class, this::add),
                 Route.post("/v1/nodes/{node}/address", "Give a node's place to another machine")
                         .audited()
                         .takes(Successor.class)
@@ -97,41 +104,47 @@ public final class NodeRoutes {
                         .json(Nodes.class, this::setReplicas));
     }
 
+    private CompletableFuture<Nodes> add(Call call) {
+        Address address = call.json(Address.class);
+        return audited(call, checked(address), address.version());
+    }
+
     private CompletableFuture<Nodes> readdress(Call call) {
         Successor next = call.json(Successor.class);
-        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone()));
+        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone(), null));
         return audited(
                 call,
-                new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()));
+                new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()),
+                next.version());
     }
 
     private CompletableFuture<Nodes> assign(Call call) {
-        String duty = Values.required("duty", call.json(DutySetting.class).duty());
-        return audited(call, new RosterChange.Assign(nodeId(call), Values.choice("duty", duty, Roster.Duty.class)));
+        DutySetting setting = call.json(DutySetting.class);
+        String duty = Values.required("duty", setting.duty());
+        return audited(
+                call,
+                new RosterChange.Assign(nodeId(call), Values.choice("duty", duty, Roster.Duty.class)),
+                setting.version());
     }
 
     private CompletableFuture<Nodes> remove(Call call) {
-        List<@Nullable Integer> ids = call.json(Leavers.class).nodes();
+        Leavers leavers = call.json(Leavers.class);
+        List<@Nullable Integer> ids = leavers.nodes();
         if (ids == null || ids.isEmpty() || ids.stream().anyMatch(id -> id == null || id < 1)) {
             throw Problem.invalid("nodes must be a list of node ids");
         }
         RosterChange change = new RosterChange.Remove(
                 ids.stream().map(Objects::requireNonNull).distinct().toList());
-        return read().thenCompose(roster -> {
-            if (roster.formatVersion() < 2) {
-                throw new Refusal(
-                        Refusal.Code.CONFLICT, "until the upgrade is finished, set each node's duty to leaving");
-            }
-            return audited(call, change);
-        });
+        return audited(call, change, leavers.version());
     }
 
     private CompletableFuture<Nodes> setReplicas(Call call) {
-        Integer replicas = call.json(ReplicaCount.class).replicas();
+        ReplicaCount count = call.json(ReplicaCount.class);
+        Integer replicas = count.replicas();
         if (replicas == null || replicas < 3 || replicas > Tolerance.MAX_REPLICAS) {
             throw Problem.invalid("replicas must be from 3 to " + Tolerance.MAX_REPLICAS);
         }
-        return audited(call, new RosterChange.SetReplicas(replicas));
+        return audited(call, new RosterChange.SetReplicas(replicas), count.version());
     }
 
     private static int nodeId(Call call) {
@@ -155,26 +168,48 @@ public final class NodeRoutes {
         return new RosterChange.Add(peerAddress, url, address.zone());
     }
 
-    private CompletableFuture<Nodes> audited(Call call, RosterChange change) {
+    /** @param version that of the roster which the client has seen, if it names one */
+    private CompletableFuture<Nodes> audited(Call call, RosterChange change, @Nullable Long version) {
         call.noteForAudit(change.toString());
-        return read().thenCompose(roster -> make(change, roster)).thenApply(this::view);
+        long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(NodeServices.READ_TIMEOUT_MS);
+        BooleanSupplier awaited = () -> !call.mayHaveLeft() && System.nanoTime() - deadlineNs < 0;
+        return read().thenCompose(roster -> {
+                    if (change instanceof RosterChange.Remove && roster.formatVersion() < 2) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "until the upgrade is finished, set each node's duty to leaving");
+                    }
+                    return version == null ? makeWhile(awaited, change, roster) : make(change, version, roster);
+                })
+                .thenApply(this::view);
     }
 
     private CompletableFuture<Roster> read() {
         return node.ask(ShardId.CONTROL, new RosterChange.Read());
     }
 
-    /** Names the version, so that no try outlives the answer. If another change came between, this one follows it. */
-    private CompletableFuture<Roster> make(RosterChange change, Roster seen) {
-        if (seen.formatVersion() < 2) {
-            return node.ask(ShardId.CONTROL, change);
+    /** If another change came between, this one follows it. But a client that has given up may have made that change itself. */
+    private CompletableFuture<Roster> makeWhile(BooleanSupplier awaited, RosterChange change, Roster seen) {
+        if (!awaited.getAsBoolean()) {
+            throw Problem.unavailable("the change came too late, or after its connection was closed; send it again");
         }
-        return node.ask(ShardId.CONTROL, new RosterChange.AtVersion(seen.version(), change))
+        return make(change, seen.version(), seen)
                 .exceptionallyCompose(failure -> Refusal.of(failure).code() != Refusal.Code.CONFLICT
                         ? CompletableFuture.failedFuture(failure)
                         : read().thenCompose(now -> now.version() == seen.version()
                                 ? CompletableFuture.failedFuture(failure)
-                                : make(change, now)));
+                                : makeWhile(awaited, change, now)));
+    }
+
+    /** Names the version, so that no try outlives the answer. In format version 1 only this node can check it. */
+    private CompletableFuture<Roster> make(RosterChange change, long version, Roster seen) {
+        RosterChange atVersion = new RosterChange.AtVersion(version, change);
+        if (seen.formatVersion() >= 2) {
+            return node.ask(ShardId.CONTROL, atVersion);
+        }
+        return version == seen.version()
+                ? node.ask(ShardId.CONTROL, change)
+                : CompletableFuture.completedFuture(seen).thenApply(atVersion::applyTo);
     }
 
     private Nodes view(Roster roster) {

@@ -111,6 +111,10 @@ final class Exchange {
         leaving = true;
     }
 
+    boolean isLeaving() {
+        return leaving;
+    }
+
     boolean isAbandoned() {
         return leaving && System.nanoTime() - abandonedAtNs >= 0;
     }

@@ -1,18 +1,29 @@
 package clickledger.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
+import clickledger.server.http.NodeServices;
 import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway has sent may reach the control shard once more, at any later time. */
 class LateRosterChangeTest {
@@ -70,6 +81,75 @@ class LateRosterChangeTest {
         setDuty("drained");
 
         assertThat(roster.seats().subList(3, 5)).allMatch(seat -> seat.duty() == Roster.Duty.DRAINED);
+    }
+
+    @Test
+    void aChangeThatWasOvertakenIsNotMadeOnceItsClientHasClosed() throws IOException {
+        CompletableFuture<Roster> paused = new CompletableFuture<>();
+        Roster seen = roster;
+        cluster.on(
+                RosterChange.Read.class,
+                (_, _) -> cluster.asked(RosterChange.Read.class).size() == 1 ? paused : roster);
+        String body = "{\"duty\": \"drained\"}";
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), cluster.client().port())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/nodes/5/duty HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + FakeCluster.ADMIN
+                                    + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length()
+                                    + "\r\n\r\n" + body)
+                            .getBytes(UTF_8));
+            // To the node this is a close, and the test can still see when the node has answered.
+            socket.shutdownOutput();
+            await().until(() -> !cluster.asked(RosterChange.Read.class).isEmpty());
+            setDuty("drained");
+            setDuty("active");
+
+            paused.complete(seen);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 503");
+        }
+        assertThat(roster.seat(5).duty()).isEqualTo(Roster.Duty.ACTIVE);
+    }
+
+    @Test
+    void aChangeThatWasOvertakenIsNotMadeAfterALongPause() {
+        Roster seen = roster;
+        setDuty("active");
+        cluster.on(RosterChange.Read.class, (_, _) -> {
+            cluster.on(RosterChange.Read.class, (_, _) -> roster);
+            return new CompletableFuture<>().completeOnTimeout(seen, NodeServices.READ_TIMEOUT_MS + 100, MILLISECONDS);
+        });
+
+        assertThat(cluster.client()
+                        .post("/v1/nodes/5/duty", "{\"duty\": \"drained\"}")
+                        .status())
+                .isEqualTo(503);
+        assertThat(roster.seat(5).duty()).isEqualTo(Roster.Duty.ACTIVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRequestThatNamesItsVersionCanBeRepeatedButUndoesNothing(int formatVersion) {
+        roster = founded(formatVersion);
+        String drain = "{\"duty\": \"drained\", \"version\": 0}";
+        post("/v1/nodes/5/duty", drain);
+        post("/v1/nodes/5/duty", drain);
+        setDuty("active");
+        Roster resumed = roster;
+
+        Map.of(
+                        "/v1/nodes/5/duty", "\"duty\": \"drained\"",
+                        "/v1/nodes", "\"peer_address\": \"a:1\", \"url\": \"https://a\"",
+                        "/v1/nodes/2/address", "\"peer_address\": \"a:1\", \"url\": \"https://a\"",
+                        "/v1/nodes/remove", "\"nodes\": [4]",
+                        "/v1/replicas", "\"replicas\": 5")
+                .forEach((path, fields) -> assertThat(cluster.client()
+                                .post(path, "{\"version\": 0, " + fields + "}")
+                                .status())
+                        .as(path)
+                        .isEqualTo(409));
+        assertThat(roster).isEqualTo(resumed);
     }
 
     @Test
