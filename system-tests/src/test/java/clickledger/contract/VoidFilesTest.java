@@ -69,6 +69,8 @@ class VoidFilesTest {
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 25, "by-uuid");
         storeAt(NOW, 26, "by-hash");
+        storeAt(NOW, 27, "by-name");
+        storeAt(NOW, 28, "flagged");
         storeAt(NOW, 190, "timeless", "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
@@ -300,9 +302,25 @@ class VoidFilesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the exit code while the click is void")
     void alsoIfThatStemEndsLikeAPaths() throws IOException {
         voidAgainAndRetract("by-hash", "model-dc0c00170042");
+    }
+
+    @Test
+    void alsoIfThatStemBeginsWithTheFilesName() throws IOException {
+        voidAgainAndRetract("by-name", "by-name.csv-dc0c00170042");
+    }
+
+    @Test
+    void filesOfTwoFoldersAreRetractedInOneCommand() throws IOException {
+        String monday = file("monday/flagged.csv", "click_id", "flagged");
+        String tuesday = file("tuesday/flagged.csv", "click_id", "flagged");
+        run("void", monday).succeeded();
+        run("void", tuesday).succeeded();
+
+        run("void", "--retract", monday, tuesday).succeeded();
+
+        assertThat(clicksOf(28)).isOne();
     }
 
     private void voidAgainAndRetract(String clickId, String stem) throws IOException {

@@ -7,6 +7,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,9 +27,9 @@ import tools.jackson.databind.node.MissingNode;
  * that is near enough names the same click. So a mended file has voided it twice, under an id that can't be guessed. And an
  * id that can be guessed may be that of a void on another click with the same click id.
  *
- * @param undoesFile whether all of the file is retracted. A single row that retracts may well be followed by a new void
+ * @param undone the files that are retracted whole, this one among them, or none. A single row that retracts may well be followed by a new void
  */
-record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile) {
+record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) {
     private static final String NOT_FOUND = "not_found";
     private static final String RULE_AUTHOR = "rule:";
 
@@ -76,10 +77,10 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
 
     /**
      * The voids that may be the file's, sent again under another stem: all since it was retracted, and before that the
-     * later ones of its tokens that no path explains. A rule's never is, and a user who names the stem means no other.
+     * later ones of its tokens that no known path explains. A rule's never is, and a user who names the stem means no other.
      */
     private List<JsonNode> givenAgain(JsonNode story, Verdict row, List<JsonNode> fromPath) {
-        if (!undoesFile || ids.file() == null) {
+        if (undone.isEmpty() || ids.file() == null) {
             return List.of();
         }
         Set<String> fileIds = Stream.concat(
@@ -104,9 +105,9 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, boolean undoesFile)
         return again;
     }
 
-    private static boolean isFromAPath(JsonNode verdict) {
+    private boolean isFromAPath(JsonNode verdict) {
         VerdictIds its = idsOf(verdict);
-        return its != null && its.isLikeAPaths();
+        return its != null && its.isOfAFileNear(undone, authorOf(verdict));
     }
 
     private static @Nullable VerdictIds idsOf(JsonNode verdict) {

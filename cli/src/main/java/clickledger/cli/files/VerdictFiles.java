@@ -55,7 +55,7 @@ public record VerdictFiles(
         ExecutorService lookUps = Executors.newFixedThreadPool(
                 LOOK_UPS_AT_ONCE, Thread.ofVirtual().factory());
         try {
-            new Upload<>(new Verdicts(lookUps), options, output).run(files, cluster);
+            new Upload<>(new Verdicts(lookUps, retract ? files : List.of()), options, output).run(files, cluster);
         } finally {
             lookUps.shutdownNow();
         }
@@ -63,6 +63,7 @@ public record VerdictFiles(
 
     private final class Verdicts implements Upload.Kind<Item> {
         private final Executor lookUps;
+        private final List<Path> undone;
         private final Map<Path, VerdictIds> ids = new HashMap<>();
 
         /** The rows that retract, by stem and click id, in files that may also void. */
@@ -77,8 +78,9 @@ public record VerdictFiles(
         /** Unknown in a dry run. */
         private @Nullable String author;
 
-        Verdicts(Executor lookUps) {
+        Verdicts(Executor lookUps, List<Path> undone) {
             this.lookUps = lookUps;
+            this.undone = undone;
         }
 
         @Override
@@ -163,13 +165,13 @@ public record VerdictFiles(
                     return false;
                 }
                 retractedById.join();
-                return isNoLongerInDoubt(new FormerVoids(client, ofFile, retract), verdict);
+                return isNoLongerInDoubt(new FormerVoids(client, ofFile, undone), verdict);
             }
             return retractions.getOrDefault(keyOf(verdict), 0) > item.retractionsAbove()
                     || (ofFile != null
                             && retracted.getOrDefault(List.of(ofFile.stem(), verdict.clickId()), List.of()).stream()
                                     .anyMatch(row ->
-                                            hasWithdrawn(new FormerVoids(client, ofFile, retract), row, verdict)));
+                                            hasWithdrawn(new FormerVoids(client, ofFile, undone), row, verdict)));
         }
 
         /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
@@ -194,13 +196,13 @@ public record VerdictFiles(
             }
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = outcome.thenComposeAsync(
-                        soFar -> retractFormer(new FormerVoids(client, ofFile, retract), verdict, soFar), lookUps);
+                        soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar), lookUps);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
                 outcome = outcome.thenCompose(answered -> answered.status() == Outcome.Status.DUPLICATE
                                 && answered.code() == null
                         ? CompletableFuture.supplyAsync(
-                                () -> checkedRepeat(new FormerVoids(client, ofFile, retract), verdict, answered),
+                                () -> checkedRepeat(new FormerVoids(client, ofFile, undone), verdict, answered),
                                 lookUps)
                         : CompletableFuture.completedFuture(answered));
             }

@@ -6,6 +6,9 @@ import clickledger.core.io.Sha256;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ record VerdictIds(String stem, @Nullable Path file) {
     private static final int MAX_ID_CHARACTERS = 128;
     private static final int MAX_NAME_CHARACTERS = 72;
     private static final int HASH_DIGITS = 12;
+    private static final Pattern NAME_AND_HASH = Pattern.compile("([ -~]+)-[0-9a-f]{" + HASH_DIGITS + "}");
 
     static VerdictIds named(String verdictId) {
         return new VerdictIds(verdictId, null);
@@ -42,10 +46,16 @@ record VerdictIds(String stem, @Nullable Path file) {
         return id.endsWith(ending) ? named(id.substring(0, id.length() - ending.length())) : null;
     }
 
-    /** Whether it ends in a hash, and not in a UUID, or a date and time, that a user has put there. */
-    boolean isLikeAPaths() {
-        return stem.matches("(?s).*-(?!20\\d{10})[0-9a-f]{" + HASH_DIGITS + "}")
-                && !stem.matches("(?s).*\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    /**
+     * Whether the author gets this stem for standard input, for one of these files, or for another in their folders. Only
+     * the hash can show that, since a user may name a stem of any shape.
+     */
+    boolean isOfAFileNear(List<Path> files, String author) {
+        Matcher named = NAME_AND_HASH.matcher(stem);
+        return named.matches()
+                && files.stream()
+                        .flatMap(path -> Stream.of(path, path.resolveSibling(named.group(1)), Path.of("-")))
+                        .anyMatch(path -> ofFile(path, author).stem.equals(stem));
     }
 
     /** The ids that these rows would have if another token sent them. */

@@ -11,6 +11,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Only a node can say that an id is unknown. */
@@ -39,7 +41,7 @@ class FormerVoidsTest {
         try (ClickLedgerClient client = ClickLedgerClient.to(
                         "http://127.0.0.1:" + server.getAddress().getPort())
                 .open()) {
-            return new FormerVoids(client, VerdictIds.named("list"), true).of(ROW);
+            return new FormerVoids(client, VerdictIds.named("list"), List.of(Path.of("list"))).of(ROW);
         } finally {
             server.stop(0);
         }
