@@ -6,6 +6,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.File;
 import javax.net.ssl.SSLException;
@@ -38,8 +39,11 @@ final class TrialHandshake {
         }
     }
 
-    private static EmbeddedChannel channel(SslContext context) {
-        return new EmbeddedChannel(context.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    static EmbeddedChannel channel(SslContext context) {
+        SslHandler handler = context.newHandler(UnpooledByteBufAllocator.DEFAULT);
+        // It waits for nobody, so a time limit could only end a node that has stalled.
+        handler.setHandshakeTimeoutMillis(0);
+        return new EmbeddedChannel(handler);
     }
 
     private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
