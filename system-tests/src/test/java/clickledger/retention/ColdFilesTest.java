@@ -14,6 +14,7 @@ import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
+import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import clickledger.support.Ports;
 import java.io.IOException;
@@ -174,20 +175,32 @@ class ColdFilesTest {
         }
     }
 
+    /** A file stands in for a closed folder, which would not stop root. */
+    @Test
+    void aRestoreThatFailedOnItsColdFolderCanBeCorrected(@TempDir Path other) throws IOException {
+        assertThat(tryRestore(other, Files.createFile(other.resolve("closed"))).exitCode())
+                .isOne();
+
+        assertThat(oldArchiveFile(restoreInto(other))).isSymbolicLink().isRegularFile();
+    }
+
     private static NodeConfig restoreInto(Path other) throws IOException {
+        tryRestore(other, other.resolve("cold")).succeeded();
+        return NodeConfig.read(other.resolve("restored/node-1/config"));
+    }
+
+    private static Command tryRestore(Path other, Path coldDir) throws IOException {
         Path backup = other.resolve("backup");
         clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
-        clickledger(
+        return clickledger(
                         "restore --nodes 1 --set memory.heap=512m --set retention.hot=3d --set",
-                        "cold.dir=" + other.resolve("cold"),
+                        "cold.dir=" + coldDir,
                         "--from",
                         backup,
                         "--dir",
                         other.resolve("restored"),
                         "--port",
-                        Ports.free())
-                .succeeded();
-        return NodeConfig.read(other.resolve("restored/node-1/config"));
+                        Ports.free());
     }
 
     private static Path cold(String path) {

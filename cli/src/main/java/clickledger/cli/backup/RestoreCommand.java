@@ -122,7 +122,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** A restored cluster that has never started holds nothing but a copy of a backup. */
-    private static void discardEarlierAttempt(Path directory) throws IOException {
+    private void discardEarlierAttempt(Path directory) throws IOException {
         List<LocalNode> nodes =
                 LocalCluster.exists(directory) ? LocalCluster.open(directory).nodes() : List.of();
         if (nodes.isEmpty()) {
@@ -134,12 +134,20 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         for (LocalNode node : nodes) {
-            // The next attempt is another cluster, with a cold folder of its own.
-            new LocalDisk(node.config().coldDir().resolve("..").normalize())
-                    .delete(node.config().coldDir().getFileName().toString());
+            discardColdFolder(node.config().coldDir());
             new LocalDisk(directory).delete(node.directory().getFileName().toString());
         }
         Files.delete(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
+    }
+
+    /** The next attempt is another cluster, with a cold folder of its own. This one may be why the last has failed. */
+    private void discardColdFolder(Path folder) {
+        try {
+            new LocalDisk(folder.resolve("..").normalize())
+                    .delete(folder.getFileName().toString());
+        } catch (IOException e) {
+            output.progress("If the earlier attempt has left %s, delete it; that failed with %s", folder, e);
+        }
     }
 
     private static boolean isUnusedRestore(NodeConfig config) throws IOException {
