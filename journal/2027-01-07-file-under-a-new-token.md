@@ -10,6 +10,9 @@ row fails, with two stems for `--verdict-id`: one withdraws the other void, and 
 apart, or one's retraction bills what the other has voided. That the first token is revoked says nothing, since its holder may have left. A note on the sender's disk would join two people who share an account, and be lost with a container.
 [The other stems](2027-01-06-finding-a-click.md#a-files-ids) have worse faults.
 
+The test that is expected to fail could pass only by taking a revoked token's voids from the same path for one's own. Its commands are also those of a person who leaves and a successor with another list
+at that path. There it would bill the first one's clicks with exit code 0, where today's fault is loud and one more command mends it. So that was not built.
+
 **Cost.** Where two people void one click from one path, the first to retract gets exit 1 until they name their stem. Their own void is withdrawn all the same.
 
 **Tests.** `VoidFilesTest.aRetractionFailsWhileAnotherTokensVoidFromItsPathStands`. `oneRetractionUndoesAFileThatWasSentAgainUnderANewToken` is still expected to fail.
