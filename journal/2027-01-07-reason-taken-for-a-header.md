@@ -8,7 +8,30 @@
 
 **Fix.** Such a line is a row if its first value starts with an apostrophe, or if the id's column holds 16 characters or more that are plainly an id.
 
-**Left.** Some other sound rows still end a file, aloud: an ignored column with just `click_id` or `#clickid#` in a row with no number, and a JSON cell of several lines with that key. Two lists of one column
-that are joined with no last line end give one id that names no click.
-
 **Test.** `FileReadingTest.aFirstValueMayEndInTheClickIdsNameBesideARealIdOrBehindAnApostrophe`.
+
+## Other rows that ended a file
+
+The same check found these. Each was reproduced with `void --dry-run`.
+
+| line | now |
+|---|---|
+| `#clickid#` or `@CLICK_ID@` in an ignored column | A macro, like one in brackets. `#click_id` may still be a header. |
+| A bare `click_id` beside a UUID in the id's column, if that is not the first | A row. No header has a UUID there, and a row that runs into one further right leaves the rows below too short. |
+| A JSON cell of several lines with the key `click_id` | It ends no file. If it has a row's separators, it is a bad row like any such cell. |
+| `bclick_id`, where two lists of one column were joined with no last line end | It was sent as an id. It ends the file, as the manual says. So does a real id in such a list that ends in that name. |
+
+**Tests.** `aRowThatCanBeNoHeaderEndsNoFile`, and three more cases of `noRowBelowADoubtfulHeaderIsRead`.
+
+## What stays (open)
+
+Both files below are byte for byte a joined file too, so a rule that reads them reads that one wrongly.
+
+| file | its other reading | what happens |
+|---|---|---|
+| `click_id,sub_id`, then `a,click_id` | A header with the columns swapped. Even with a UUID for `a`, it may be a cut row and a header whose first column has no name, as pandas writes | The file ends there, aloud |
+| `Group by,Click ID`, then `Advertiser,17`, then the header | A file of one row, and a second file | The id `17` is voided. With no line between title and header, no wrong id is |
+
+One simple rule was weighed and not built: a line with a real id in the id's column is a row. It voids the wrong column after that cut row, and after a header with a name like `sha256hash_of_ua`.
+
+**Tests.** `aBareMacroBesideAnIdInTheFirstColumnEndsNoFile` and `aTitleThatNamesTheClickIdIsNoHeader` are expected to fail.

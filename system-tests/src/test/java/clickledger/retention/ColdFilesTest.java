@@ -193,14 +193,14 @@ class ColdFilesTest {
         Path backup = other.resolve("backup");
         clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
         return clickledger(
-                        "restore --nodes 1 --set memory.heap=512m --set retention.hot=3d --set",
-                        "cold.dir=" + coldDir,
-                        "--from",
-                        backup,
-                        "--dir",
-                        other.resolve("restored"),
-                        "--port",
-                        Ports.free());
+                "restore --nodes 1 --set memory.heap=512m --set retention.hot=3d --set",
+                "cold.dir=" + coldDir,
+                "--from",
+                backup,
+                "--dir",
+                other.resolve("restored"),
+                "--port",
+                Ports.free());
     }
 
     private static Path cold(String path) {

@@ -14,18 +14,20 @@ final class HiddenHeaders {
     private static final Pattern NAME_ENDS_A_VALUE = Pattern.compile("(?i)click[ _.-]?id\"?[ \"]*(?:[,;\t|\r\n]|\\z)");
 
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[,;\t|]");
-    private static final Pattern MACRO_OR_GUARDED = Pattern.compile("(?s)(?:['\\[{<%$(]|__).*");
+    private static final Pattern MACRO_OR_GUARDED = Pattern.compile("(?s)(?:['\\[{<%$(]|__).*|([#@~!]).*\\1");
 
     /** What no column is called: a number, a time or an action. */
     private static final Pattern NO_NAME = Pattern.compile("(?i)[+-]?\\d[\\d\\h.,:/TZ+-]*|void|retract");
 
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final int LONG_ID_CHARACTERS = 16;
 
     private HiddenHeaders() {}
 
-    /** For text that is no sound row. */
+    /** For text that is no sound row. A key of JSON is no column's name. */
     static boolean mayBeIn(String text, CsvHeader header) {
-        return NAME_ENDS_A_VALUE.matcher(text).find() || text.contains(header.clickIdName());
+        return NAME_ENDS_A_VALUE.matcher(text).find()
+                || text.replace('"' + header.clickIdName() + "\":", "").contains(header.clickIdName());
     }
 
     static boolean mayBeIn(List<String> values, CsvHeader header, WantedFields fields) {
@@ -61,12 +63,13 @@ final class HiddenHeaders {
                 .count();
     }
 
-    /** An id could be any column's name, so it doesn't count. */
+    /** Most ids could be a column's name, and any in the first column the rest of a row that has run into a header. */
     private static boolean hasData(List<String> values, CsvHeader header) {
         return header.columns().values().stream()
-                .filter(column -> column != header.clickIdColumn() && column < values.size())
-                .map(values::get)
-                .anyMatch(NO_NAME.asMatchPredicate());
+                .filter(column -> column < values.size())
+                .anyMatch(column -> column == header.clickIdColumn()
+                        ? column > 0 && UUID.matcher(values.get(column)).matches()
+                        : NO_NAME.matcher(values.get(column)).matches());
     }
 
     /** The first may follow a row that was cut short. Brackets mean a macro, unless they are the line's way of quoting. */
@@ -92,9 +95,10 @@ final class HiddenHeaders {
         return value.length() >= LONG_ID_CHARACTERS && LinesAboveHeader.isPlainlyAnId(value);
     }
 
-    /** Whether the rows below read the same, be this a header or a row. */
+    /** Whether the rows below read the same, be this a header or a row, and it is not both. */
     private static boolean leavesColumnsAsTheyAre(int column, List<String> values, CsvHeader header) {
         return column == header.clickIdColumn()
+                && WantedFields.namesClickId(values.get(column))
                 && (header.columns().size() == 1
                         || values.stream().filter(value -> !value.isBlank()).count() == 1);
     }

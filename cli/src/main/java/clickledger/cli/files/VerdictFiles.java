@@ -199,12 +199,12 @@ public record VerdictFiles(
                         soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar), lookUps);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
-                outcome = outcome.thenCompose(answered -> answered.status() == Outcome.Status.DUPLICATE
-                                && answered.code() == null
-                        ? CompletableFuture.supplyAsync(
-                                () -> checkedRepeat(new FormerVoids(client, ofFile, undone), verdict, answered),
-                                lookUps)
-                        : CompletableFuture.completedFuture(answered));
+                outcome = outcome.thenCompose(answered ->
+                        answered.status() == Outcome.Status.DUPLICATE && answered.code() == null
+                                ? CompletableFuture.supplyAsync(
+                                        () -> checkedRepeat(new FormerVoids(client, ofFile, undone), verdict, answered),
+                                        lookUps)
+                                : CompletableFuture.completedFuture(answered));
             }
             // The last release voided a listing's duplicates, so they may have a void to withdraw, but need not.
             return outcome.thenApply(answered -> item.isListedDuplicate() && weight(answered) == 0

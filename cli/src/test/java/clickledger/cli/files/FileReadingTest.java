@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.server.http.Csv;
+import clickledger.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -359,6 +360,9 @@ class FileReadingTest {
                 "click_id,copy_of\na,b\ncopy_of,click_id\nc,d",
                 "click_id,copy_of\na,b\n2nd_id,Click ID\nc,d",
                 "click_id,copy_of\na,b\ncopy_of;click_id\nc,1;d",
+                "click_id\na\nbclick_id\nc",
+                "click_id,copy_of\na,b\ncopy_of,#click_id\nc,d",
+                "click_id,copy_of\na,b\n0194f6c2-7a10-7cc3-98c4-dc0c00170042,click_id\n0,d",
                 "click_id\na\ncopy_of;click_id\nc;d",
                 "click_id,copy_of\na,b\n[copy_of],[click_id]\nc,d",
                 "copy_of,click_id\nb,a\neclick_id,copy_of\nc,d",
@@ -417,6 +421,34 @@ class FileReadingTest {
                 """;
         assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
         assertThat(printed("click_id")).containsExactly("a", "b", "c", "d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "click_id,sub_id\na,#clickid#\nb,x",
+                "click_id,sub_id\na,@CLICK_ID@\nb,x",
+                "sub_id,click_id\nclick_id,0194f6c2-7a10-7cc3-98c4-dc0c00170042\nx,b",
+                "click_id,raw\na,\"{\n\"\"click_id\"\": 1,\n\"\"ad\"\": 2}\"\nb,x"
+            })
+    void aRowThatCanBeNoHeaderEndsNoFile(String rows) throws IOException {
+        run("void", rows, UTF_8);
+        assertThat(printed("click_id")).as(err.toString()).endsWith("b");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "line 2 may be a header")
+    void aBareMacroBesideAnIdInTheFirstColumnEndsNoFile() throws IOException {
+        assertThat(run("void", "click_id,sub_id\na,click_id\nb,x", UTF_8))
+                .as(err.toString())
+                .isZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the ids that are voided")
+    void aTitleThatNamesTheClickIdIsNoHeader() throws IOException {
+        run("void", "Group by,Click ID\nAdvertiser,17\nclick_id,reason\nc,bot", UTF_8);
+        assertThat(printed("click_id")).as("the ids that are voided").containsExactly("c");
     }
 
     @Test

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class TrialHandshakeTest {
     @Test
     void aStallDoesNotEndIt() throws SSLException {
-        EmbeddedChannel client = TrialHandshake.channel(SslContextBuilder.forClient().build());
+        EmbeddedChannel client =
+                TrialHandshake.channel(SslContextBuilder.forClient().build());
 
         client.advanceTimeBy(1, TimeUnit.HOURS);
         client.runPendingTasks();
