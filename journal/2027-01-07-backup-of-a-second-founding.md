@@ -15,9 +15,10 @@ checkpoints lengthen an idle log. Now each click shard must also have stored as 
 That still passed a second founding that had stored more, once its own first day was closed, since checkpoints then no longer list the first segment. So the first row's stamp has given way to
 the files of the snapshot's last segment, whose names hold their hashes: the cluster's archive must have them, in its list or in that day's part. That also refuses a cluster that was put back and has stored more since.
 
-**What it can't tell.** A snapshot with no seal, no attempt and no verdict has nothing that names its history. At most its tokens and rules are pruned. `alsoIfTheSnapshotHoldsOnlyTokens` shows it and is expected to fail. No fix was tried.
+That left a snapshot with no seal, no attempt and no verdict, whose tokens and rules were pruned. Both tables only grow, so the control shard must now have the snapshot's last change of tokens and its last rule
+in the same places, and as many retractions. `alsoIfTheSnapshotHoldsOnlyTokens` failed before that.
 
-**Cost.** One more read of a checkpoint's state for each shard, and of one part. A cluster that has lost a seal in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
+**Cost.** Two more reads of a checkpoint's state for each shard, and at times one of a part or a volume of tokens. A cluster that has lost a seal, a token or a rule in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
 
 **Test.** `BackupContinuityTest`.
 

@@ -7,14 +7,17 @@ import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.backup.Snapshot;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.fraud.RuleRequests;
+import clickledger.core.fraud.RuleTerms;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -85,7 +88,6 @@ class BackupContinuityTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "Expecting code to raise a throwable")
     void alsoIfTheSnapshotHoldsOnlyTokens() throws IOException {
         new Inspector(first.world())
                 .ask(ShardId.CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "hash", "test"));
@@ -94,6 +96,38 @@ class BackupContinuityTest {
         outgrowTheSnapshotsLogs();
 
         assertRefused(second, "doesn't continue");
+    }
+
+    @Test
+    void orOnlyRules() throws IOException {
+        createRule(first, "first");
+        backUpIdle(first);
+        outgrowTheSnapshotsLogs();
+        assertRefused(second, "lacks a rule");
+
+        createRule(second, "second");
+        assertRefused(second, "lacks a rule");
+
+        createRule(first, "later");
+        backUpIdle(first);
+        assertThat(folder.snapshots()).containsExactly("000002");
+    }
+
+    @Test
+    void aSnapshotsTokensAreFoundOnceTheyAreInAVolume() throws IOException {
+        createTokens(first, "a", 1);
+        backUpIdle(first);
+        createTokens(first, "b", 5001);
+        createTokens(second, "c", 5002);
+        outgrowTheSnapshotsLogs();
+        assertRefused(second, "lacks a token");
+
+        new Inspector(first.world()).ask(ShardId.CONTROL, new SaveCheckpoint());
+        first.world().scheduler().runFor(3000);
+        backUpIdle(first);
+        assertThat(folder.read("000002").of(ShardId.CONTROL).files()).isNotEmpty();
+        backUpIdle(first);
+        assertThat(folder.snapshots()).containsExactly("000003");
     }
 
     @Test
@@ -132,6 +166,26 @@ class BackupContinuityTest {
 
     private static Schedule found(long seed) {
         return new Schedule(seed, Setup.small(1024, false, 100), UnaryOperator.identity());
+    }
+
+    private static void createRule(Schedule schedule, String key) {
+        long nowMs = schedule.world().spec().createdAtMs();
+        RuleTerms terms = new RuleTerms(new ClickFilter(1L, null, null, nowMs, nowMs + 1000), null, null, null);
+        new Inspector(schedule.world()).ask(ShardId.CONTROL, new RuleRequests.Create(key, terms, key));
+    }
+
+    private static void createTokens(Schedule schedule, String stem, int count) {
+        Inspector inspector = new Inspector(schedule.world());
+        for (int i = 0; i < count; i++) {
+            String sha256 =
+                    stem + HexFormat.of().toHexDigits((long) i).repeat(4).substring(1);
+            inspector.ask(ShardId.CONTROL, new TokenRequests.Create(stem + i, Role.INGEST, null, sha256, "test"));
+        }
+    }
+
+    private void backUpIdle(Schedule schedule) throws IOException {
+        Runnable idle = () -> schedule.world().scheduler().runFor(100);
+        new Backup(new SimulatedBackupSource(schedule, idle), folder, _ -> {}).take(1, false);
     }
 
     private void clickAnHourLater() {

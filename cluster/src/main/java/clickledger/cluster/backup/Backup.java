@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
@@ -88,9 +89,8 @@ public final class Backup {
         if (!history.clusterId().equals(spec.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
-        History.Parts parts =
-                (shard, part) -> Objects.requireNonNull(shards.get(shard)).peek(part);
-        history.lackedBy(source, spec.allShards(), this::takeCheckpoint, parts).ifPresent(lack -> {
+        Function<ShardId, ShardBackup> files = shard -> Objects.requireNonNull(shards.get(shard));
+        history.lackedBy(source, spec.allShards(), this::takeCheckpoint, files).ifPresent(lack -> {
             throw new ConfigException(
                     "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
                             + lack

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param stored by each click shard. An idle shard's log grows too, so its length alone shows little
  */
 @Format(value = "backup.history", since = 2)
-record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, List<Stored> stored) {
+record History(
+        String clusterId,
+        @Nullable LastSeal seal,
+        List<Long> indexes,
+        List<Stored> stored,
+        ControlSnapshot.Extent control) {
     /** Its hash covers all the seals before it. */
     record LastSeal(int period, String hash) {}
 
@@ -52,7 +57,7 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
                             List.of(archive.days().getLast().part()));
         }
 
-        Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint, Parts parts) {
+        Optional<String> lackedBy(ShardId shard, Checkpoint checkpoint, ShardBackup files) {
             ClickProgress now = ClickProgress.of(checkpoint);
             if (now.rows() < rows) {
                 return Optional.of(shard + " has only stored " + now.rows() + " attempts and verdicts of " + rows);
@@ -61,17 +66,12 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
                     || now.archive().days().stream()
                             .filter(day -> day.endSegment() > lastSegment)
                             .limit(1)
-                            .anyMatch(day -> parts.namedBy(shard, day.part()).containsAll(lastFiles));
+                            .anyMatch(day -> files.peek(day.part()).containsAll(lastFiles));
             return has
                     ? Optional.empty()
                     : Optional.of(shard + " has other rows in place of "
                             + lastFiles.getFirst().name());
         }
-    }
-
-    /** Reads the cluster's parts. */
-    interface Parts {
-        List<FileRef> namedBy(ShardId shard, FileRef part);
     }
 
     static History of(Snapshot snapshot) {
@@ -83,34 +83,43 @@ record History(String clusterId, @Nullable LastSeal seal, List<Long> indexes, Li
                 snapshot.checkpoints().stream().map(Checkpoint::index).toList(),
                 snapshot.spec().shards(ShardId.Kind.CLICK).stream()
                         .map(shard -> Stored.of(snapshot.of(shard)))
-                        .toList());
+                        .toList(),
+                ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)));
     }
 
     /** What a cluster with this id lacks of it. Only a leader's word counts against it, since a replica may lag. */
     Optional<String> lackedBy(
-            BackupSource source, List<ShardId> shards, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
+            BackupSource source,
+            List<ShardId> shards,
+            Function<ShardId, Checkpoint> takeCheckpoint,
+            Function<ShardId, ShardBackup> files) {
         if (seal != null && !source.sealHash(seal.period()).equals(Optional.of(seal.hash()))) {
             return Optional.of("it lacks the seal " + seal.hash() + " of " + BillingCalendar.name(seal.period()));
         }
         return first(source.forEach(shards, shard -> shortfall(source, shard, indexes.get(shards.indexOf(shard)))))
-                .or(() -> first(source.forEach(shards, shard -> missingRows(source, shard, takeCheckpoint, parts))));
+                .or(() -> first(
+                        source.forEach(shards, shard -> missing(source, shard, takeCheckpoint, files.apply(shard)))));
     }
 
     private static Optional<String> first(List<Optional<String>> lacks) {
         return lacks.stream().flatMap(Optional::stream).findFirst();
     }
 
-    private Optional<String> missingRows(
-            BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint, Parts parts) {
-        if (shard.kind() != ShardId.Kind.CLICK) {
+    private Optional<String> missing(
+            BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint, ShardBackup files) {
+        boolean isControl = shard.equals(ShardId.CONTROL);
+        if (!isControl
+                && (shard.kind() != ShardId.Kind.CLICK
+                        || stored.get(shard.index()).rows() == 0)) {
             return Optional.empty();
         }
-        Stored wanted = stored.get(shard.index());
-        boolean shown = wanted.rows() == 0
-                || source.nodes(shard).stream()
-                        .flatMap(node -> source.checkpoint(shard, node).stream())
-                        .anyMatch(own -> wanted.lackedBy(shard, own, parts).isEmpty());
-        return shown ? Optional.empty() : wanted.lackedBy(shard, takeCheckpoint.apply(shard), parts);
+        Function<Checkpoint, Optional<String>> lack = checkpoint -> isControl
+                ? control.lackedBy(checkpoint, files::borrow)
+                : stored.get(shard.index()).lackedBy(shard, checkpoint, files);
+        boolean shown = source.nodes(shard).stream()
+                .flatMap(node -> source.checkpoint(shard, node).stream())
+                .anyMatch(own -> lack.apply(own).isEmpty());
+        return shown ? Optional.empty() : lack.apply(takeCheckpoint.apply(shard));
     }
 
     private static Optional<String> shortfall(BackupSource source, ShardId shard, long index) {

@@ -5,6 +5,7 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -84,23 +85,29 @@ final class ShardBackup {
         try {
             return files.namedBy(part);
         } catch (IOException | DamagedFileException _) {
-            return peekAtReplicas(part);
+            return CheckpointPart.namedBy(borrow(part), part);
         }
     }
 
-    private List<FileRef> peekAtReplicas(FileRef part) {
+    /** A store in memory with a replica's copy of the file. */
+    FileStore borrow(FileRef file) {
         String reason = "none is up";
         for (int node : nodes()) {
-            try {
+            FileStore memory = new MemoryFileStore();
+            try (FileStore.Sink sink = memory.create(file.name())) {
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
-                download(node, part, content);
-                return CheckpointPart.namedIn(part.name(), content.toByteArray());
+                download(node, file, content);
+                sink.write(content.toByteArray());
+                if (!sink.finish().equals(file)) {
+                    throw new DamagedFileException(file.name(), "node " + node + " has other bytes in it");
+                }
+                return memory;
             } catch (IOException | DamagedFileException e) {
                 failuresByNode.merge(node, 1, Integer::sum);
                 reason = String.valueOf(e.getMessage());
             }
         }
-        throw new UncheckedIOException(new IOException(givenByNone(part, reason)));
+        throw new UncheckedIOException(new IOException(givenByNone(file, reason)));
     }
 
     private String givenByNone(FileRef file, String reason) {

@@ -1,5 +1,6 @@
 package clickledger.core.control;
 
+import clickledger.core.fraud.RuleExtent;
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -8,6 +9,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.sealing.SavedSeals;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenExtent;
 import clickledger.core.tokens.TokenTable;
 import java.util.Arrays;
 import java.util.Map;
@@ -18,12 +20,30 @@ import java.util.stream.Stream;
 
 /** The control shard's part of a backup, made from one checkpoint before the other shards' and one after. */
 public final class ControlSnapshot {
+    /** The tokens and rules that a checkpoint had, in brief. */
+    public record Extent(TokenExtent tokens, RuleExtent rules) {
+        public static Extent of(Checkpoint checkpoint) {
+            return new Extent(
+                    TokenExtent.of(stateOf(checkpoint, ControlReplica.TOKENS)),
+                    RuleExtent.of(stateOf(checkpoint, ControlReplica.RULES)));
+        }
+
+        /** What another checkpoint lacks of them. {@code holding} gives a store that has one of its files. */
+        public Optional<String> lackedBy(Checkpoint checkpoint, Function<FileRef, FileStore> holding) {
+            if (!tokens.isIn(stateOf(checkpoint, ControlReplica.TOKENS), holding)) {
+                return Optional.of("it lacks a token or a revocation");
+            }
+            return rules.isIn(stateOf(checkpoint, ControlReplica.RULES))
+                    ? Optional.empty()
+                    : Optional.of("it lacks a rule or a retraction");
+        }
+    }
+
     private ControlSnapshot() {}
 
     /** In order. {@code holding} gives a store that has one of the checkpoint's files. */
     public static Stream<Token> tokenChanges(Checkpoint checkpoint, Function<FileRef, FileStore> holding) {
-        return TokenTable.changesIn(
-                Objects.requireNonNull(ControlReplica.load(checkpoint).get(ControlReplica.TOKENS)), holding);
+        return TokenTable.changesIn(stateOf(checkpoint, ControlReplica.TOKENS), holding);
     }
 
     public static Optional<Seal> lastSeal(Checkpoint checkpoint) {
@@ -44,5 +64,9 @@ public final class ControlSnapshot {
                 spec);
         byte[] state = ControlReplica.edit(after, concerns -> concerns.put(ControlReplica.RULES, rules));
         return Optional.of(new Checkpoint(after.index(), state, after.files()));
+    }
+
+    private static byte[] stateOf(Checkpoint checkpoint, String concern) {
+        return Objects.requireNonNull(ControlReplica.load(checkpoint).get(concern));
     }
 }

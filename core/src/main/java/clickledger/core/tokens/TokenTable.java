@@ -71,7 +71,7 @@ public final class TokenTable implements Concern {
 
     /** @param changes those that follow the volumes, which are null if there are none */
     @Format("tokens.checkpoint")
-    private record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes) {}
+    record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes) {}
 
     public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs, long heapBytes) {
         this.control = control;
