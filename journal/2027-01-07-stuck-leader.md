@@ -27,7 +27,7 @@ No connection was replaced and no follower was called behind. The changes logged
 
 **New schedules.** On c872be7, after the last change of these fixes, seeds from 2,000,000: 15,000 of consensus, 5,000 past the promise, 2,500 of membership and 1,200 of the whole system. None failed.
 
-**What remains.** Reads that are slow for one file only, and are made off the loop, fail only the requests that need them, and move no lead. Nor does a device that serves
+**What remains.** Reads that are slow for one file only, and are made off the loop, fail only the requests that need them, and move no lead [unless they hang](2027-01-07-hung-files-keep-the-lead.md). Nor does a device that serves
 the label's block from its own cache while other reads are slow.
 
 **Cost.** Two counters for each task of a loop, and two small reads a second.

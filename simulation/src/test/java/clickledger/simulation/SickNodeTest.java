@@ -64,6 +64,24 @@ class SickNodeTest {
         assertThat(leader()).isNotEqualTo(sick);
     }
 
+    /** So it is with a replica whose work on files hangs, while its log and its loop go on. */
+    @Test
+    void aReplicaThatAppliesNothingDoesNotKeepTheLeadThatItWins() {
+        found(3);
+        Node leader = leader();
+        Node sick = world.node(leader.id() % 3 + 1);
+        Node third = world.node(sick.id() % 3 + 1);
+        sick.setLateApplying(1);
+        third.crash();
+        assertThat(confirmsWithin(1000)).isTrue();
+        // Only the sick one has that entry, so only it can win.
+        leader.crash();
+        third.start();
+        scheduler.runFor(10_000);
+
+        assertThat(confirmsWithin(1000)).isTrue();
+    }
+
     @Test
     void aNodeThatFailsAsALeaderGetsTheLeadEverMoreRarely() {
         found(3);

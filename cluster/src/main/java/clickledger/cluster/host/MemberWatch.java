@@ -61,6 +61,7 @@ final class MemberWatch {
     private @Nullable Admission admission;
 
     private final Headway tasks = new Headway(RaftHost.CHECK_MS);
+    private final HungWork hungWork = new HungWork();
     private String stall = "";
     private long stalledMs;
     private long nextTrimMs;
@@ -191,10 +192,14 @@ final class MemberWatch {
         }
         long diskMs = Math.max(member.disk().unsyncedForMs(), services.reads().stalledMs());
         long loopMs = tasks.stalledMs() - TASK_ALLOWANCE_MS;
+        String hung = hungWork.look(run);
         if (diskMs >= STALL_MS) {
             noteStall("its disk has stalled");
         } else if (loopMs >= STALL_MS) {
             noteStall("its replica stands still");
+        } else if (hung != null) {
+            // Its log still moves, so a transfer works, and an election might choose it again.
+            noteStall(hung);
         }
         return Math.max(diskMs, loopMs);
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import java.util.OptionalLong;
 import clickledger.core.io.FileStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +19,9 @@ public interface Disk {
     interface Store extends FileStore, AutoCloseable {
         /** Makes the next read open the file anew, so that it notices one that was removed or replaced from outside. */
         void forget(String name);
+
+        /** A number for the oldest read that has not returned, but for those of cold files. It doesn't wait for the disk. */
+        OptionalLong oldestRead();
 
         @Override
         void close();

@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import java.util.OptionalLong;
 import clickledger.core.io.FileRef;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.WorkingFiles;
@@ -57,6 +58,11 @@ record FolderStore(DiskFileStore files, WorkingFiles working) implements Disk.St
     @Override
     public void forget(String name) {
         files.forget(name);
+    }
+
+    @Override
+    public OptionalLong oldestRead() {
+        return files.oldestRead();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import java.util.OptionalLong;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
@@ -85,6 +86,11 @@ final class SimulatedStore implements Disk.Store {
 
     @Override
     public void forget(String name) {}
+
+    @Override
+    public OptionalLong oldestRead() {
+        return OptionalLong.empty();
+    }
 
     @Override
     public void close() {}

@@ -1,5 +1,9 @@
 package clickledger.storage.disk;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.OptionalLong;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
@@ -68,6 +72,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     private final Cache<String, Boolean> justDeleted =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
 
+    private final AtomicLong readNumbers = new AtomicLong();
+    private final Set<Long> runningReads = ConcurrentHashMap.newKeySet();
+
     /** Creates the folder if need be, and discards files that an earlier process left unfinished. */
     public DiskFileStore(Path directory) {
         this(directory, directory);
@@ -118,12 +125,12 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void read(String name, long position, byte[] into, int offset, int length) {
         OpenFile file = new OpenFile(this, name);
         for (int done = 0; done < length; ) {
-            Opened opened = OPEN.get(file, _ -> open(name));
+            Opened opened = OPEN.get(file, _ -> watched(() -> open(name)));
             try {
                 ByteBuffer piece = ByteBuffer.wrap(into, offset + done, Math.min(length - done, MAX_READ_BYTES));
                 int read = opened.cold()
                         ? readCold(name, opened, piece, position + done)
-                        : opened.channel().join().read(piece, position + done);
+                        : readHot(opened, piece, position + done);
                 if (read < 0) {
                     throw new DamagedFileException(name, "it is too short");
                 }
@@ -138,6 +145,11 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 throw new DamagedFileException(name, e.toString());
             }
         }
+    }
+
+    /** A number for the oldest read that has not returned, but for those of cold files. */
+    public OptionalLong oldestRead() {
+        return runningReads.stream().mapToLong(Long::longValue).min();
     }
 
     /** Makes the next read open the file anew, so that it notices one that was removed or replaced from outside. */
@@ -216,6 +228,24 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         return Files.isSymbolicLink(path(name))
                 ? new Opened(new CompletableFuture<>(), true)
                 : new Opened(CompletableFuture.completedFuture(openChannel(name)), false);
+    }
+
+    private interface Access<T, E extends Exception> {
+        T run() throws E;
+    }
+
+    private <T, E extends Exception> T watched(Access<T, E> access) throws E {
+        Long number = readNumbers.incrementAndGet();
+        runningReads.add(number);
+        try {
+            return access.run();
+        } finally {
+            runningReads.remove(number);
+        }
+    }
+
+    private int readHot(Opened opened, ByteBuffer into, long position) throws IOException {
+        return watched(() -> opened.channel().join().read(into, position));
     }
 
     private int readCold(String name, Opened opened, ByteBuffer into, long position) throws IOException {

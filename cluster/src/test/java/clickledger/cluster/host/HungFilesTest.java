@@ -1,0 +1,47 @@
+package clickledger.cluster.host;
+
+import static clickledger.cluster.host.TestCluster.SHARD;
+import static clickledger.cluster.host.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.TestCluster.Node;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A pipe without a writer stands for a file whose reads hang, on a disk that still takes the log. */
+class HungFilesTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aLeaderWhoseReadOfAFileHangsGivesWayWhileANodeIsDown() throws IOException, InterruptedException {
+        Path pipe = root.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(NumberList.NUMBERS_PER_FILE, 0);
+            Node sick = cluster.leader();
+            Node sound = cluster.others(sick).getFirst();
+            cluster.others(sick).getLast().stop();
+            Path file = sick.shardFile("files/numbers-0");
+            await().until(() -> Files.exists(file));
+            Files.move(Files.createLink(root.resolve("link"), pipe), file, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                assertThat(sound.router
+                                .callLeader(SHARD, new NumberList.Read(true), TestCluster.PATIENT_MS)
+                                .join()
+                                .all())
+                        .hasSize(NumberList.NUMBERS_PER_FILE);
+            } finally {
+                try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+}
