@@ -21,3 +21,20 @@ These were as strict as before:
 - `PullTest.sendersThatShareALeapPullOnlyAfterFifteenMinutes` still allows no pull for 14 minutes, and demands one 2 minutes later. The further 4 minutes are for three days at the new limit of 23.5 h a minute, which it checks in each.
 
 **Cost.** Every seed takes another course.
+
+## Three more excuses (T4)
+
+| what was looser | now |
+|---|---|
+| `MendAudit` excused mended files in every shard of a node that had ever had damage, or had deleted a log | `DamageExcuses` judges each mend as it is logged. Its shard must have damage, and the excuse ends 2 s after the node's disk is sound again. A report keeps only the last mend of a kind, by a clock that may be wrong, so it would not do |
+| The excuse for an awaited file came back with any other disk | It comes back only with a disk whose checkpoint names the file, and which lacks it. The file's mend is excused only until 2 s after it has come |
+| A failure to read an awaited file excused the same name in every shard | A failure is put down to the shard whose store threw it. One that the host made from a name is excused only if no other replica of that node lacks such a file |
+
+**Still loose.** Mounting any disk begins the excuse anew for each shard of that node that ever had damage, since it may be a copy from that time. Tests that script their own damage mostly declare it for all shards.
+
+**Tests.** `AbsentFilesTest.norOnALaterCopyOfThatDisk`, `theSimulationExcusesNoMendOfAShardWithoutDamage`, `norOneBeforeTheDamage` and `norOneAfterIt`. They were not run against the old checks, and the third row has no test of its own.
+
+**Runs.** 300 schedules from seed 7,000,000 and 500 from 7,001,000 passed, and after other changes the first 400 of the usual ones. No seed takes another course for this.
+
+**Found beside it, and open.** With 500 seeds, `DrainedReplicaTest.aWitnessWhoseLogIsSetAsideLosesNoClick` failed at 129 and 289, in a check that has not changed: the drained node's click replica never goes.
+In 129 that replica is outvoted on a locator and halts, stores rows again, and then stays. The cause is not known.

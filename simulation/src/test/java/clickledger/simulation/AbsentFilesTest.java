@@ -324,6 +324,51 @@ class AbsentFilesTest {
     }
 
     @Test
+    void norOnALaterCopyOfThatDisk() {
+        leaveTheThirdWaitingForAFile();
+        world.skipWallClocks(600_000);
+        await(third::ready);
+        world.node(5).start();
+        await(world.awaitedFiles()::haveCome);
+        third.crash();
+        third.mount(third.dataDisk().copy(), third.configDisk());
+        third.start();
+        await(third::ready);
+
+        assertTheSimulationObjectsToDeleting(FILES + 2);
+    }
+
+    @Test
+    void theSimulationExcusesNoMendOfAShardWithoutDamage() {
+        writeTheDaysOnSoundDisks(3);
+        first.expectDamageAt(List.of(ShardId.CONTROL + "/checkpoint"));
+        mendTheFirst();
+
+        assertTheAuditObjects();
+    }
+
+    @Test
+    void norOneBeforeTheDamage() {
+        writeTheDaysOnSoundDisks(3);
+        first.expectDamageAt(List.of());
+        mendTheFirst();
+        first.expectDamage();
+
+        assertTheAuditObjects();
+    }
+
+    @Test
+    void norOneAfterIt() {
+        scheduler.runFor(5000);
+        first.endExcusesIfMended();
+        scheduler.runFor(5000);
+        first.expectDamageAt(List.of());
+        mendTheFirst();
+
+        assertTheAuditObjects();
+    }
+
+    @Test
     void aSoundNodeDoesWithoutAPartAndAllThatItNames() {
         writeTheDaysOnSoundDisks(5);
         third.crash();
@@ -418,6 +463,17 @@ class AbsentFilesTest {
                     scheduler.runFor(0);
                 })
                 .hasMessageStartingWith("CHECKPOINT_IS_WHOLE");
+    }
+
+    private void mendTheFirst() {
+        first.crash();
+        first.dataDisk().flipBit(SHARD + "/checkpoint");
+        first.start();
+        await(() -> isHealthy(first));
+    }
+
+    private void assertTheAuditObjects() {
+        assertThatThrownBy(new MendAudit(inspector)::run).hasMessageContaining("what node 1 has mended");
     }
 
     private void addAHundredNumbers(int from) {

@@ -231,12 +231,13 @@ final class DiskFaults {
         }
         node.trace("gets another cold disk");
         node.crash();
-        node.expectDamagedFiles();
         double share = scheduler.chance(0.5) ? 1 : 0.2;
-        replicas.stream()
+        List<String> lost = replicas.stream()
                 .flatMap(DiskFaults::coldFiles)
                 .filter(_ -> scheduler.chance(share))
-                .forEach(node.dataDisk()::takeTargetAway);
+                .toList();
+        node.expectDamagedFilesAt(lost);
+        lost.forEach(node.dataDisk()::takeTargetAway);
         unsound.put(node, () -> false);
         node.setScrubsSlowly(true);
         awaitStatus(node, replicas);
@@ -327,7 +328,7 @@ final class DiskFaults {
             return;
         }
         node.trace("has " + paths + " damaged");
-        node.expectDamage();
+        node.expectDamageAt(paths);
         // A carried file is needed only once a checkpoint names it, and is then awaited with that.
         Map<String, byte[]> archive = paths.stream()
                 .filter(path -> path.endsWith(".parquet") && !path.contains("_carried-"))

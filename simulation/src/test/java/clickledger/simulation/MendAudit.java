@@ -38,12 +38,8 @@ record MendAudit(Inspector inspector) {
                         .filter(mend -> !isPlanted.test(node, mend.shard()))
                         .filter(mend -> !BLAMELESS.contains(mend.kind()))
                         .filter(mend -> isSound || !AFTER_A_WRONG_VALUE.contains(mend.kind()))
-                        .filter(mend -> !(node.hasHadDamage() && AFTER_DAMAGE.contains(mend.kind())))
-                        .filter(mend -> !(mend.kind().equals(Derived.DAMAGED_FILE.label())
-                                && inspector
-                                        .world()
-                                        .awaitedFiles()
-                                        .explain(new Member(node, mend.shard()), mend.lastDetail())))
+                        .filter(mend -> !(AFTER_DAMAGE.contains(mend.kind())
+                                && node.excuses().explain(mend)))
                         .toList();
                 inspector.checkEqual(
                         mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");

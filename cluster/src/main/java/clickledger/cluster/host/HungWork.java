@@ -23,7 +23,8 @@ final class HungWork {
         OptionalLong oldestRead = run.files.oldestRead();
         reading.look(oldestRead.orElse(Long.MAX_VALUE), Long.MAX_VALUE);
         // A leader that pauses only holds its senders back. One that has just won can't serve until it has applied all.
-        applying.look(run.appliedIndex(), run.isLeading() ? -1 : run.member.log().commitIndex());
+        applying.look(
+                run.appliedIndex(), run.isLeading() ? -1 : run.member.log().commitIndex());
         if (reading.stalledMs() >= HUNG_MS) {
             return "a read of its files hangs";
         }

@@ -1,12 +1,12 @@
 package clickledger.cluster.machine;
 
-import java.util.OptionalLong;
 import clickledger.core.io.FileStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 
 /**

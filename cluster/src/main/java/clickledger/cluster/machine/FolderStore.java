@@ -1,11 +1,11 @@
 package clickledger.cluster.machine;
 
-import java.util.OptionalLong;
 import clickledger.core.io.FileRef;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.WorkingFiles;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A replica's files on a {@link LocalDisk}. Opening it costs the same however many files are kept for ever. */
 record FolderStore(DiskFileStore files, WorkingFiles working) implements Disk.Store {

@@ -1,6 +1,5 @@
 package clickledger.cluster.machine;
 
-import java.util.OptionalLong;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A folder of a {@link SimulatedDisk}. An unfinished file is nowhere on the disk, so it vanishes with a crash. */

@@ -1,13 +1,17 @@
 package clickledger.simulation.world;
 
-import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The files without which a sound node may store a copied checkpoint, since it has waited for them in vain. Only those files are
@@ -27,24 +31,21 @@ public final class AwaitedFiles {
         final Member member;
         final FileRef file;
 
-        /** An older copy of that disk may lack it still. */
-        SimulatedDisk cameTo;
-
-        long cameAtMs;
+        boolean holds = true;
+        long cameAtMs = Long.MIN_VALUE / 2;
 
         Excuse(Member member, FileRef file) {
             this.member = member;
             this.file = file;
-        }
-
-        boolean holds() {
-            return !member.node().dataDisk().equals(cameTo);
         }
     }
 
     private final World world;
     private final List<Excuse> excuses = new ArrayList<>();
     private final Map<FileRef, List<FileRef>> parts = new HashMap<>();
+
+    /** A failure names only the file, and the shards' files have the same names. */
+    private final Map<DamagedFileException, ShardId> origins = new WeakHashMap<>();
 
     AwaitedFiles(World world) {
         this.world = world;
@@ -81,29 +82,48 @@ public final class AwaitedFiles {
 
     void came(Member member, FileRef file) {
         for (Excuse excuse : excuses) {
-            if (excuse.member.equals(member) && excuse.file.equals(file)) {
-                excuse.cameTo = member.node().dataDisk();
+            if (excuse.holds && excuse.member.equals(member) && excuse.file.equals(file)) {
+                excuse.holds = false;
                 excuse.cameAtMs = world.scheduler().nowMs();
             }
         }
     }
 
+    /** Only a disk from the time of the wait has the excuse: its checkpoint names the file, and it lacks it. */
+    void mounted(Node node) {
+        for (Excuse excuse : excuses) {
+            if (excuse.member.node().equals(node)) {
+                excuse.holds = lacks(excuse.member, excuse.file::equals);
+            }
+        }
+    }
+
+    void arose(DamagedFileException damage, ShardId shard) {
+        origins.put(damage, shard);
+    }
+
     boolean mayLack(Member member, FileRef file) {
         return excuses.stream()
-                .anyMatch(excuse -> excuse.member.equals(member) && excuse.file.equals(file) && excuse.holds());
+                .anyMatch(excuse -> excuse.member.equals(member) && excuse.file.equals(file) && excuse.holds);
     }
 
-    boolean mayFailToRead(Node node, String name) {
-        return excuses.stream()
-                .anyMatch(excuse -> excuse.member.node().equals(node)
-                        && excuse.file.name().equals(name)
-                        && (excuse.holds() || world.scheduler().nowMs() - excuse.cameAtMs <= LAST_ERRORS_MS));
+    /** A failure that no shard's store has thrown is put down to each replica that lacks a file of that name. */
+    boolean mayFailToRead(Node node, DamagedFileException damage) {
+        Predicate<FileRef> named = file -> file.name().equals(damage.file());
+        ShardId origin = origins.get(damage);
+        if (origin != null) {
+            return excuses(new Member(node, origin), named);
+        }
+        List<Member> replicas = world.spec().allShards().stream()
+                .map(shard -> new Member(node, shard))
+                .toList();
+        return replicas.stream().anyMatch(replica -> excuses(replica, named))
+                && replicas.stream().allMatch(replica -> excuses(replica, named) || !lacks(replica, named));
     }
 
-    /** Whether this text of a mend is about such a file. */
-    public boolean explain(Member member, String mend) {
-        return excuses.stream()
-                .anyMatch(excuse -> excuse.member.equals(member) && mend.startsWith(excuse.file.name() + " "));
+    /** Whether this text of a mend, which is told now, is about such a file. */
+    boolean explain(Member member, String mend) {
+        return excuses(member, file -> mend.startsWith(file.name() + " "));
     }
 
     /** Whether each replica that did without a file has a whole checkpoint again, or none. */
@@ -111,6 +131,19 @@ public final class AwaitedFiles {
         return excuses.stream()
                 .map(excuse -> excuse.member.disk())
                 .allMatch(disk -> disk.checkpoint() == null || disk.isWhole());
+    }
+
+    private boolean excuses(Member member, Predicate<FileRef> file) {
+        return excuses.stream()
+                .anyMatch(excuse -> excuse.member.equals(member)
+                        && file.test(excuse.file)
+                        && (excuse.holds || world.scheduler().nowMs() - excuse.cameAtMs <= LAST_ERRORS_MS));
+    }
+
+    private boolean lacks(Member member, Predicate<FileRef> wanted) {
+        return member.disk().absentFiles().stream()
+                .flatMap(file -> Stream.concat(Stream.of(file), parts.getOrDefault(file, List.of()).stream()))
+                .anyMatch(file -> wanted.test(file) && !member.disk().has(file));
     }
 
     private boolean isInReach(Node holder, Node asker) {

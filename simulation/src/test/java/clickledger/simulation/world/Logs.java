@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.core.replica.ShardId;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,9 @@ import org.slf4j.spi.SLF4JServiceProvider;
  * this is also where the simulation learns of them.
  */
 public final class Logs implements SLF4JServiceProvider {
+    /** How a node logs a mend. If that changes, no mend is excused any more. */
+    private static final String MEND = "{} mends its {}: {}";
+
     private static final ThreadLocal<Program> SPEAKER = new ThreadLocal<>();
 
     static void speaker(Program program) {
@@ -61,6 +65,9 @@ public final class Logs implements SLF4JServiceProvider {
                 program.scheduler()
                         .trace(() -> "node " + program.node().id() + " logs: "
                                 + MessageFormatter.basicArrayFormat(pattern, arguments));
+                if (pattern.equals(MEND)) {
+                    program.node().excuses().told((ShardId) arguments[0], (String) arguments[1], (String) arguments[2]);
+                }
                 if (failure != null) {
                     program.expect(failure);
                 }

@@ -40,6 +40,7 @@ public final class Node {
     private final int id;
     private final String logKeep;
     private final Promises promises = new Promises(this);
+    private final DamageExcuses excuses = new DamageExcuses(this);
     private SimulatedDisk data;
     private SimulatedDisk config;
     private int generation;
@@ -187,9 +188,11 @@ public final class Node {
         // It may be a copy from the time of some damage.
         unmended = damaged;
         badDisk |= damaged;
+        excuses.resume();
         promises.remounted(newConfig.equals(config));
         data = newData;
         config = newConfig;
+        world.awaitedFiles().mounted(this);
     }
 
     /** Stops the machine, and becomes a fresh one of the next generation. Gives the old one, which can be started again. */
@@ -230,6 +233,11 @@ public final class Node {
 
     /** Likewise, and it may have to mend files. */
     public void expectDamagedFiles() {
+        expectDamagedFiles(world.spec().allShards());
+    }
+
+    private void expectDamagedFiles(List<ShardId> shards) {
+        excuses.begin(shards);
         damaged = true;
         unmended = true;
         expectDiskErrors();
@@ -238,6 +246,19 @@ public final class Node {
     /** Likewise, and its logs may have to be set aside. */
     public void expectDamage() {
         expectDamagedFiles();
+        intact = false;
+    }
+
+    /** As {@link #expectDamagedFiles}, but only the shards that have these paths may mend. */
+    public void expectDamagedFilesAt(List<String> paths) {
+        expectDamagedFiles(world.spec().allShards().stream()
+                .filter(shard -> paths.stream().anyMatch(path -> path.startsWith(shard + "/")))
+                .toList());
+    }
+
+    /** Likewise, and its logs may have to be set aside. */
+    public void expectDamageAt(List<String> paths) {
+        expectDamagedFilesAt(paths);
         intact = false;
     }
 
@@ -253,11 +274,12 @@ public final class Node {
             trace("has a sound disk again");
             badDisk = false;
             unmended = false;
+            excuses.end();
         }
     }
 
-    public boolean hasHadDamage() {
-        return damaged;
+    public DamageExcuses excuses() {
+        return excuses;
     }
 
     /** Whether the data disk has exactly these bytes there, or no such file. */

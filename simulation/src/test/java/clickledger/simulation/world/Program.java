@@ -249,7 +249,7 @@ final class Program implements Machine {
                         // Nobody may have waited for that work until the disk was sound again.
                         : SimulatedDisk.isRefusal(cause)
                                 || (cause instanceof DamagedFileException damage
-                                        && node.world().awaitedFiles().mayFailToRead(node, damage.file())));
+                                        && node.world().awaitedFiles().mayFailToRead(node, damage)));
 
         if (alive && !node.mayFail() && !ofDisk) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);

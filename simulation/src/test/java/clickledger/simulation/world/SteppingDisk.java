@@ -3,6 +3,7 @@ package clickledger.simulation.world;
 import clickledger.cluster.identity.IdentityFiles;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
@@ -51,7 +52,7 @@ final class SteppingDisk {
         }
         if (method.equals("delete") && ((String) arguments[0]).endsWith("/log") && disk.exists((String) arguments[0])) {
             // A crash may leave half of a removed replica's log.
-            program.node().expectDamage();
+            program.node().expectDamageAt(List.of((String) arguments[0]));
             program.node().promises().mayLoseTail((String) arguments[0]);
             program.node().world().happened(program.node());
         }
@@ -79,8 +80,13 @@ final class SteppingDisk {
                 program.step(() -> shard + " deletes " + arguments[0]);
                 changes(shard, (String) arguments[0], null);
             }
-            Object result = call.get();
-            return result instanceof FileStore.Sink sink ? stepping(sink, shard, (String) arguments[0]) : result;
+            try {
+                Object result = call.get();
+                return result instanceof FileStore.Sink sink ? stepping(sink, shard, (String) arguments[0]) : result;
+            } catch (DamagedFileException damage) {
+                awaited().arose(damage, shard);
+                throw damage;
+            }
         });
     }
 
