@@ -1,4 +1,4 @@
-# Two founders with new data folders never found the cluster (open)
+# Two founders with new data folders never founded the cluster
 
 **Found by** the independent check of the fixes to operations, made by a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** By reading, a `first.disks` that is not whole keeps the old disk, and founder 1 puts that in the list.
 
-**Fix.** None was tried.
+**Fix.** A founder whose list is not whole, and whose disk is blank with no marks, offers the disk that it has now. Safety needs only that no whole list changes. The file is left as it is until the list is whole,
+since each start finds the disk in its label.
 
-**Test.** `FoundingTest.alsoIfTwoFoundersGetOtherDataFoldersBeforeTheThirdHasRun` is expected to fail.
+**What stays.** A cluster that was created in format version 1 behaves as before, since nodes of that release record each caller's disk for good.
+
+**Test.** `FoundingTest.alsoIfTwoFoundersGetOtherDataFoldersBeforeTheThirdHasRun` was seen failing. Its rig now tells the node the cluster's format version, as a real start does.

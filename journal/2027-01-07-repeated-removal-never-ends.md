@@ -8,4 +8,4 @@
 
 **Fix.** The keeper notes in memory the last version that changed anything else. The mover settles again only after that, and a dismissal holds for any version since. No format changes.
 
-**Test.** `MembershipTest.aSilentNodesRemovalEndsWhileItIsAskedForAgainAndAgain` in the simulation, seen failing. Its first form passed without the fix: the paused node was the control leader, and requests that went to it left gaps.
+**Test.** `MembershipTest.aSilentNodesRemovalEndsWhileItIsAskedForAgainAndAgain` in the simulation, seen failing. Its first form passed without the fix: the paused node was the control leader, and requests that went to it left gaps. On real nodes, a paused node now left at the sixth repeat.

@@ -13,6 +13,7 @@ import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -248,6 +249,37 @@ class MembershipTest {
         }
 
         assertThat(roster.find(silent)).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the time of a majority")
+    void aMajorityOfTheVotersThatIsRestartedBeforeTheNewNodesHaveRunHasTheTime() {
+        found(3);
+        enlist();
+        enlist();
+        inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(5));
+        scheduler.runFor(6000);
+        world.nodes().forEach(Node::crash);
+        world.node(1).start();
+        world.node(2).start();
+        scheduler.runFor(20_000);
+
+        assertThat(contexts.get(1).trustedNowMs()).as("the time of a majority").isPresent();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the shards on the node that runs")
+    void aNewNodeGetsItsReplicasThoughAnotherNewNodeIsDown() {
+        found(3);
+        Node live = enlist();
+        enlist();
+        inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(5));
+        live.start();
+        scheduler.runFor(30_000);
+
+        assertThat(world.groups())
+                .as("the shards on the node that runs")
+                .allMatch(group -> group.on(live.id()).serving());
     }
 
     /** Two nodes, such that the first shard to move onto the dead one comes before a shard that has it already, and must move too. */

@@ -12,6 +12,7 @@ import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.server.admin.auth.SeenTokens;
+import clickledger.server.node.NodeFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ final class StandIn {
         settings.put(Setting.NODE_GENERATION.name(), Integer.toString(lost.generation()));
         new AdminFolder(admin).writeNode(id, address, out, settings);
         RosterCopy.write(out, roster);
+        NodeFiles.vouchForRoster(new LocalDisk(out), survivor.spec().clusterId());
         founding.write(new LocalDisk(out));
         SeenTokens.forget(new LocalDisk(out));
         common.output.progress(

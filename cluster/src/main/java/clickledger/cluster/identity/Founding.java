@@ -69,8 +69,12 @@ final class Founding {
         loop = machine.loop();
         config = machine.config();
         Optional<FirstDisks> found = FirstDisks.read(config);
-        known = found.orElse(
-                new FirstDisks(mayBeFirst && founders.contains(disk.node()) ? List.of(disk) : List.of(), false));
+        FirstDisks own =
+                new FirstDisks(mayBeFirst && founders.contains(disk.node()) ? List.of(disk) : List.of(), false);
+        // A list that is not whole binds no one, but nodes of format version 1 record each caller's disk. The label
+        // keeps the new one.
+        boolean mayOfferAnew = !own.disks().isEmpty() && directory.formatVersion() >= 2;
+        known = found.filter(list -> isWhole(list) || !mayOfferAnew).orElse(own);
         if (found.isEmpty()) {
             known.write(config);
         }

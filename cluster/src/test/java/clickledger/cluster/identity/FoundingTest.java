@@ -6,7 +6,6 @@ import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -93,7 +92,6 @@ class FoundingTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the founders that got a shard")
     void alsoIfTwoFoundersGetOtherDataFoldersBeforeTheThirdHasRun() {
         a.start();
         b.start();

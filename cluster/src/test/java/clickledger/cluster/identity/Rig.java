@@ -150,7 +150,9 @@ public final class Rig {
         public Node start() {
             life = new Life(this);
             try {
-                identity = DiskIdentity.open(settings(), life, life, new Directory(id, 0, definition.founders()));
+                Directory directory = new Directory(id, 0, definition.founders());
+                directory.allowFormat(definition.formatVersion());
+                identity = DiskIdentity.open(settings(), life, life, directory);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } catch (SimulatedDisk.PowerCut _) {

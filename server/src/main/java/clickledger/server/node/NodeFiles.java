@@ -2,6 +2,7 @@ package clickledger.server.node;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeFiles {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
     private static final String OWNER_FILE = "owner";
+    private static final String ROSTER = "roster";
+    private static final String ROSTER_OWNER_FILE = "roster.owner";
     private static final int FORMAT = 1;
     private static final List<String> OF_ANY_NODE = List.of(
             "clock",
@@ -35,7 +38,7 @@ public final class NodeFiles {
             "seen-cut-off");
 
     /** The folder of a node that joins later comes with its own. */
-    private static final List<String> OF_A_FOUNDER = List.of("roster", "seen-tokens");
+    private static final List<String> OF_A_FOUNDER = List.of(ROSTER, "seen-tokens");
 
     @Format(value = "node.files-owner", since = 2)
     private record Owner(String clusterId) {}
@@ -48,6 +51,7 @@ public final class NodeFiles {
         Owner own = new Owner(config.spec().clusterId());
         Owner found = owner(folder).orElse(null);
         if (found == null) {
+            setAsideUnvouchedRoster(config, folder, own);
             try {
                 SmallFile.write(folder, OWNER_FILE, FORMAT, own);
             } catch (IOException e) {
@@ -82,10 +86,34 @@ public final class NodeFiles {
                 : Optional.empty();
     }
 
-    private static List<String> present(NodeConfig config) {
-        boolean founder = config.generation() == 0
+    /** For a tool that gives a founder's new folder a roster. An owner would vouch for what the folder is copied over, too. */
+    public static void vouchForRoster(Disk folder, String clusterId) throws IOException {
+        SmallFile.write(folder, ROSTER_OWNER_FILE, FORMAT, new Owner(clusterId));
+    }
+
+    /**
+     * An earlier release's roster may be another cluster's, and would spread to every node. If this node has served, the roster is
+     * its own. If not, it can do without: the others tell it the true one.
+     */
+    private static void setAsideUnvouchedRoster(NodeConfig config, Disk folder, Owner own) throws IOException {
+        if (isFounder(config)
+                && folder.exists(ROSTER)
+                && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()))
+                && !SmallFile.readUnlessDamaged(folder, ROSTER_OWNER_FILE, FORMAT, Owner.class)
+                        .equals(Optional.of(own))) {
+            Path aside = config.configDir().resolve(ROSTER + ".unowned");
+            LOG.warn("moving a list of nodes that may be another cluster's to {}", aside);
+            Durable.move(config.configDir().resolve(ROSTER), aside);
+        }
+    }
+
+    private static boolean isFounder(NodeConfig config) {
+        return config.generation() == 0
                 && config.definition().founders().stream().anyMatch(member -> member.id() == config.nodeId());
-        return Stream.concat(OF_ANY_NODE.stream(), founder ? OF_A_FOUNDER.stream() : Stream.empty())
+    }
+
+    private static List<String> present(NodeConfig config) {
+        return Stream.concat(OF_ANY_NODE.stream(), isFounder(config) ? OF_A_FOUNDER.stream() : Stream.empty())
                 .filter(name -> Files.exists(config.configDir().resolve(name)))
                 .toList();
     }
