@@ -15,8 +15,10 @@ And a member that went on hearing of new terms wrote them to a full disk, so it 
 
 **Cost.** The leader takes a checkpoint for each such replica, which goes a second or two later. A crash amid the comparison stores some attempts twice, as duplicates.
 
-**What stays.** Under format version 1 nothing is compared, so a drained witness's clicks are lost (`DrainedReplicaTest.aWitnessLosesNoClickBeforeAnUpgradeIsFinished`).
-A disk with no byte free can't begin a log in place of a damaged one, so that replica stays until it gets some room (`alsoIfItsLogIsDamagedThen`). With a sound log it went in all 7 schedules.
-Both tests are expected to fail, and no fix was tried. So is that of [a witness which is not drained](2027-01-07-witness-log-set-aside.md).
+**With no byte free.** Such a disk can't begin a log in place of a damaged one, and only a member with a log asked whether it was wanted. So that replica stayed. Now, if its log is closed, under 8 MiB are free and no replica
+in reach lists it as a voter, `DepartureWithoutLog` asks as an incarnation that no log has. It makes the same comparison of its checkpoint and all its logs, and goes only if the leader rules against it once more when all is stored.
+`DrainedReplicaTest.alsoIfItsLogIsDamagedThen` failed before. It was not run on a real disk.
+
+[Format version 1](2027-01-07-fork-witness-drained.md) and [a witness which is not drained](2027-01-07-witness-log-set-aside.md) have their own entries.
 
 **Tests.** `ForkTest.alsoIfTheDrainedWitnessIsLowOnDisk` and `DrainedReplicaTest.aWitnessWhoseLogIsSetAsideLosesNoClick`, both seen failing.

@@ -12,9 +12,20 @@
 
 **A bug of the fix.** A replica that copies in this way ignored letters, and so the marks in them, and as it is no voter nobody sent it those again (`ConsensusSimulationTest`, 2 of 3,000 schedules). It now takes the marks.
 
-**Cost.** One more call for each replica that leaves. All this needs format version 2. The copy had bugs of its own, and [a comparison](2027-01-07-drained-witness-low-on-disk.md) has replaced it.
+**Cost.** One more call for each replica that leaves. The copy had bugs of its own, and [a comparison](2027-01-07-drained-witness-low-on-disk.md) has replaced it.
 
 **Test.** `ForkTest.alsoIfTheWitnessIsDrainedBeforeItReturns`.
+
+## Before `upgrade finish`
+
+The question about the leader's log is a message of format version 2, and under version 1 the replica took "cannot ask" for "lacks nothing". It now goes straight to the comparison, which needs only messages of version 1.
+That costs each replica that leaves before `upgrade finish` a checkpoint of its leader, and a second or two. `DrainedReplicaTest.aWitnessLosesNoClickBeforeAnUpgradeIsFinished` failed before. It was not run against a node of 62b83da.
+
+Of 200 such schedules 190 passed. Nine missed a confirmed void, as did 8 of 200 with no drain: version 1 rescues no verdict of the last entry, since it keeps no trace of a retraction that missed one. In one, the machine that was
+put back copied the witness's checkpoint and did not serve again, since nothing finds a fork under version 1.
+
+**A flaw of the rig.** A fork can lose a move of the manual clock, and the rescue rightly waits for that time. The schedule waited for the replica to go without setting the clock again, so about one seed in a hundred
+never ended. Seeds 129 and 289 of 400 were seen waiting so before these changes, and 23 and 123 after. It now sets the clock again first, as the other schedules do.
 
 ## Emptied, replaced or removed: no fix at the command
 

@@ -11,7 +11,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -39,7 +38,6 @@ class DrainedReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void aWitnessLosesNoClickBeforeAnUpgradeIsFinished() {
         new ForkSchedule(1, 1).drainTheWitness();
     }
@@ -53,7 +51,6 @@ class DrainedReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "it never happens that its replicas are gone")
     void alsoIfItsLogIsDamagedThen() {
         new ForkSchedule(1).drainTheWitness(node -> {
             damageLog(node);

@@ -174,6 +174,7 @@ final class ForkSchedule {
                 throw new UncheckedIOException(e);
             }
             witness.mount(witness.dataDisk(), config);
+            forgetful.promises().isForgottenBy(witness);
             beforeItReturns.accept(witness);
         });
     }
@@ -196,6 +197,8 @@ final class ForkSchedule {
                             .allMatch(group -> group.leaders().stream()
                                     .flatMap(leader -> leader.report().stream())
                                     .anyMatch(report -> !report.voters().contains(witness.id()))));
+            // Its rescue would wait for a move of the manual clock that was lost.
+            time.advanceTo(time.nowMs() + 1);
             beforeItReturns.accept(witness);
             witness.start();
             await(

@@ -52,9 +52,8 @@ class ForkTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheWitnessSetsItsLogAside() {
-        new ForkSchedule(10).harmTheWitness(DrainedReplicaTest::damageLog);
+        run(Math.ceilDiv(SCHEDULES, 5), schedule -> schedule.harmTheWitness(DrainedReplicaTest::damageLog));
     }
 
     @Test

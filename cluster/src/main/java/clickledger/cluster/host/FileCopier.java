@@ -85,10 +85,11 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                         }));
     }
 
-    /** The same, for a store that is not the replica's folder. */
+    /** The same, for a store that is not the replica's folder. So this node may be the preferred one. */
     CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
         CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
-        for (int node : sources().stream()
+        Stream<Integer> self = Stream.of(preferredNode).filter(node -> node == services.self());
+        for (int node : Stream.concat(self, sources().stream())
                 .sorted(Comparator.comparing(source -> source != preferredNode))
                 .toList()) {
             search = search.thenCompose(

@@ -6,6 +6,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import java.util.List;
 import java.util.OptionalInt;
@@ -33,9 +34,14 @@ final class Lineage {
 
     /** Asks the leader where this replica stands. */
     CompletableFuture<Membership.Ruling> apply(long timeoutMs) {
-        ShardId shard = member.shard();
-        Membership.Apply named = new Membership.Apply(member.self(), own());
-        if (writesVersion2()) {
+        return apply(services, member.shard(), member.self(), end(), timeoutMs);
+    }
+
+    /** The same for a replica whose history ends there. */
+    static CompletableFuture<Membership.Ruling> apply(
+            HostServices services, ShardId shard, MemberId self, Base end, long timeoutMs) {
+        Membership.Apply named = new Membership.Apply(self, history(services, end));
+        if (writesVersion2(services)) {
             return services.shards().callLeader(shard, named, timeoutMs);
         }
         OptionalInt leader = services.peers().leader(shard);
@@ -75,8 +81,9 @@ final class Lineage {
         }
         // After a restart the commit index is only the checkpoint's, and a leader of format version 1 has no other
         // guard.
-        long reached =
-                writesVersion2() ? member.log().commitIndex() : member.log().lastIndex();
+        long reached = writesVersion2(services)
+                ? member.log().commitIndex()
+                : member.log().lastIndex();
         if (ruling.standing() != Membership.Standing.UNWANTED || ruling.commitIndex() >= reached) {
             return true;
         }
@@ -90,7 +97,7 @@ final class Lineage {
         return false;
     }
 
-    private boolean writesVersion2() {
+    private static boolean writesVersion2(HostServices services) {
         return services.peers().directory().formatVersion() >= 2;
     }
 
@@ -116,10 +123,15 @@ final class Lineage {
     }
 
     private Membership.@Nullable History own() {
+        return history(services, end());
+    }
+
+    Base end() {
+        return member.log().baseAt(member.log().lastIndex());
+    }
+
+    private static Membership.@Nullable History history(HostServices services, Base end) {
         FirstDisks known = services.identity().firstDisks();
-        return known.agreed()
-                ? new Membership.History(
-                        known.disks(), member.log().baseAt(member.log().lastIndex()))
-                : null;
+        return known.agreed() ? new Membership.History(known.disks(), end) : null;
     }
 }

@@ -6,7 +6,6 @@ import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.Headway;
-import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +49,7 @@ final class MemberWatch {
     final RaftMember member;
     final Membership membership;
     final Lineage lineage;
+    final RetiredLogWatch retiredLogs;
 
     private final HostServices services;
     private final ReplicaKeeper keeper;
@@ -76,6 +76,7 @@ final class MemberWatch {
         this.spread = spread;
         leadership = member.leadership();
         lineage = new Lineage(services, member);
+        retiredLogs = new RetiredLogWatch(services, keeper);
         membership = new Membership(
                 member,
                 services.loop(),
@@ -92,6 +93,7 @@ final class MemberWatch {
         if (run != null && !run.hasCaughtUp()) {
             checkCaughtUp(run);
         }
+        retiredLogs.check(run);
         checkStanding(run != null && run.hasCaughtUp());
         checkLeading(run);
         membership.dropIdleLearners();
@@ -111,10 +113,6 @@ final class MemberWatch {
             admission = null;
             run.setCaughtUp();
             keeper.trust.caughtUp();
-            var _ = services.identity().dropRetiredLog(keeper.shard).exceptionally(failure -> {
-                LOG.warn("{}: cannot delete its retired log: {}", keeper.shard, failure.toString());
-                return Done.DONE;
-            });
         }
     }
 

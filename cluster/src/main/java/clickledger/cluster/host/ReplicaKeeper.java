@@ -79,6 +79,11 @@ final class ReplicaKeeper {
     /** Whether the next run is left out, so that its folder stays as it is for the {@link Departure}. */
     private boolean standsDown;
 
+    private boolean leavesWithoutLog;
+
+    /** Where the log ended when it was last closed. */
+    private Base lastEnd = Base.EMPTY;
+
     private boolean closed;
     private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -178,7 +183,9 @@ final class ReplicaKeeper {
             current.check(run);
             rescue.check(current.member.log());
             forks.check(current.member);
-            checkRescuing(current.member);
+            checkRescuing(current);
+        } else if (leavesWithoutLog) {
+            rescue.offerLots();
         }
     }
 
@@ -188,15 +195,15 @@ final class ReplicaKeeper {
     }
 
     /** Until a leader has found an entry that they share, a replica may seem to have caught up by a history that has lost. */
-    private void checkRescuing(RaftMember member) {
+    private void checkRescuing(MemberWatch watched) {
         ReplicaRun current = run;
         if (current == null || !current.isServing()) {
             notServingMs = loop.elapsedMs();
             return;
         }
-        boolean follows = current.isLeading() || member.acknowledgedIndex() >= 0;
+        boolean follows = current.isLeading() || watched.member.acknowledgedIndex() >= 0;
         boolean isStuck = loop.elapsedMs() - Math.max(notServingMs, rescue.lastStoredMs()) >= RESCUE_PATIENCE_MS;
-        if (rescuing && (isStuck || (follows && !rescue.isDue()))) {
+        if (rescuing && (isStuck || (follows && watched.retiredLogs.isSettled() && !rescue.isDue()))) {
             rescuing = false;
             services.peers().announce();
         }
@@ -278,6 +285,25 @@ final class ReplicaKeeper {
                         case Ending.Disowned _ -> pause(startMs);
                         default -> Steps.done();
                     };
+                })
+                .thenCompose(_ -> leaveIfNoLogFits());
+    }
+
+    private CompletableFuture<Done> leaveIfNoLogFits() {
+        BooleanSupplier cancelled = () -> last.isDone() || isInvited();
+        if (watch != null || cancelled.getAsBoolean() || !DepartureWithoutLog.isCalledFor(services, shard)) {
+            return Steps.done();
+        }
+        leavesWithoutLog = true;
+        Base end = lastEnd.index() > checkpointBase().index() ? lastEnd : checkpointBase();
+        return new DepartureWithoutLog(services, folder, rescue, end)
+                .mayGo(cancelled)
+                .thenApply(mayGo -> {
+                    leavesWithoutLog = false;
+                    if (mayGo) {
+                        end(new Ending.Removed());
+                    }
+                    return Done.DONE;
                 });
     }
 
@@ -329,11 +355,15 @@ final class ReplicaKeeper {
     }
 
     private CompletableFuture<Done> closeMember() {
-        RaftMember member = member();
+        MemberWatch current = watch;
         watch = null;
         departure = null;
         recovery.fork = null;
-        return member == null ? Steps.done() : member.close();
+        if (current == null) {
+            return Steps.done();
+        }
+        lastEnd = current.lineage.end();
+        return current.member.close();
     }
 
     /** The replica runs again after the pause, unless the leader has ruled against it once more by then. */

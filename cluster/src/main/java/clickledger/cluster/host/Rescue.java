@@ -80,8 +80,17 @@ final class Rescue {
 
     /** Completes once the replica may drop them. */
     CompletableFuture<Done> keep(Salvage.@Nullable State own, List<LogPayload> entries, Salvage.@Nullable State next) {
+        return keep(own, entries, next, new Salvage.Progress());
+    }
+
+    /** The same for a search that goes on after a failure. */
+    CompletableFuture<Done> keep(
+            Salvage.@Nullable State own,
+            List<LogPayload> entries,
+            Salvage.@Nullable State next,
+            Salvage.Progress progress) {
         boolean missesAreNoted = version1Index < 0;
-        return inTurn(() -> write(own, entries, next, missesAreNoted)).thenApply(any -> {
+        return inTurn(() -> write(own, entries, next, progress, missesAreNoted)).thenApply(any -> {
             mayHoldLots |= any;
             return Done.DONE;
         });
@@ -143,6 +152,11 @@ final class Rescue {
         if (writesVersion2()) {
             version1Index = log.commitIndex() >= version1Index ? -1 : Math.min(version1Index, log.lastIndex());
         }
+        offerLots();
+    }
+
+    /** All that a check can do while the log is closed. */
+    void offerLots() {
         if (!mayHoldLots || offering || closed) {
             return;
         }
@@ -183,19 +197,34 @@ final class Rescue {
     }
 
     private boolean write(
-            Salvage.@Nullable State own, List<LogPayload> entries, Salvage.@Nullable State next, boolean missesAreNoted)
+            Salvage.@Nullable State own,
+            List<LogPayload> entries,
+            Salvage.@Nullable State next,
+            Salvage.Progress progress,
+            boolean missesAreNoted)
             throws IOException {
         List<String> names = names();
         long first = names.isEmpty() ? 0 : Long.parseLong(names.getLast()) + 1;
         long[] number = {first};
-        factory.get().salvage().find(own, load(entries), next, lot -> {
-            Kept kept = toKeep(lot, missesAreNoted);
-            try {
-                SmallFile.write(disk, String.format(Locale.ROOT, "%s/%010d", folder, number[0]++), FORMAT, kept);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        factory.get()
+                .salvage()
+                .find(
+                        own,
+                        load(entries),
+                        next,
+                        lot -> {
+                            Kept kept = toKeep(lot, missesAreNoted);
+                            try {
+                                SmallFile.write(
+                                        disk,
+                                        String.format(Locale.ROOT, "%s/%010d", folder, number[0]++),
+                                        FORMAT,
+                                        kept);
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
+                            }
+                        },
+                        progress);
         return number[0] > 0;
     }
 

@@ -3,6 +3,7 @@ package clickledger.cluster.identity;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
+import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -112,6 +113,11 @@ public final class DiskIdentity {
     /** The damage for which {@link #openLog} has set a log aside since the last call. */
     public Optional<String> takeDamage(ShardId shard) {
         return Optional.ofNullable(damagedLogs.remove(shard));
+    }
+
+    /** The commands past that index that can be read in the shard's log, which is closed and may be damaged. */
+    public CompletableFuture<List<LogPayload>> commandsAfter(ShardId shard, long index) {
+        return withLogsOf(shard, logs -> logs.commandsAfter(index));
     }
 
     /** Deletes the logs that were set aside, once the replica serves as a voter. */

@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
@@ -9,6 +10,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -70,6 +72,10 @@ final class ReplicaLogs {
                     }
                     return opened.log;
                 }));
+    }
+
+    CompletableFuture<List<LogPayload>> commandsAfter(long index) {
+        return inTurn(() -> loop.blocking(() -> stored.commandsAfter(index)));
     }
 
     CompletableFuture<Done> dropRetired() {

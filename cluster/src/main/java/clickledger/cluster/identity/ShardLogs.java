@@ -1,6 +1,7 @@
 package clickledger.cluster.identity;
 
 import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RecoveredLog;
 import clickledger.cluster.machine.Disk;
@@ -137,6 +138,10 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
 
     void disown(MemberId self) {
         noteObjection(self, NOBODY, Mark.UNREACHABLE);
+    }
+
+    List<LogPayload> commandsAfter(long index) throws IOException {
+        return current().commandsBeyond(index, Long.MAX_VALUE);
     }
 
     void dropRetired() throws IOException {

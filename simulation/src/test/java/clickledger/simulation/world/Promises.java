@@ -88,6 +88,11 @@ public final class Promises {
         return true;
     }
 
+    /** A fault has taken that node's marks of this machine, so it no longer knows better. */
+    public void isForgottenBy(Node witness) {
+        outdated.values().forEach(witnesses -> witnesses.remove(witness.id()));
+    }
+
     /** Whether it has yet to find out that it was put back. */
     public boolean runsOutdatedLog() {
         return outdated.keySet().stream()
