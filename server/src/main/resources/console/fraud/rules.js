@@ -4,7 +4,7 @@ import { get, write } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { may } from "../lib/session.js";
-import { formatMinute, formatSecond } from "../lib/time.js";
+import { formatExactly, formatSecond } from "../lib/time.js";
 import { action, confirmed } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, facts, given, heading, link, note, notice, tiles } from "../ui/parts.js";
@@ -126,7 +126,7 @@ function stateBadge({ state }) {
 function criteriaWords({ source, advertiser_id: advertiser, ad_id: ad, max_clicks_per_minute: limit }) {
   return [
     "Clicks",
-    source && [" from the source ", given(source)],
+    source === "" ? " with an empty source" : source && [" from the source ", given(source)],
     ad && ` on ad ${ad}`,
     advertiser && ` of advertiser ${advertiser}`,
     limit != null && ` in minutes when one source has more than ${count(limit)} on one ad`,
@@ -135,5 +135,5 @@ function criteriaWords({ source, advertiser_id: advertiser, ad_id: ad, max_click
 
 /** @param {Api.Criteria} rule */
 function rangeWords({ from, to }) {
-  return `${formatMinute(from)} to ${formatMinute(to)}`;
+  return `${formatExactly(from)} to ${formatExactly(to)}`;
 }

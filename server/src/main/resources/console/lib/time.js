@@ -51,13 +51,16 @@ export function fromWallClock(reading) {
 }
 
 /**
- * The start of the minute, hour or day that holds a time.
+ * The start of the minute, hour or day that holds a time. Where the clocks change by part of an hour, the short hour begins at the change.
  * @param {number} ms
  * @param {Api.Step} step
  */
 export function startOf(ms, step) {
   if (step === "day") return startOfDay(formatDay(ms));
-  return ms - ((ms + offsetMs(ms)) % (step === "hour" ? HOUR_MS : MINUTE_MS));
+  const stepMs = step === "hour" ? HOUR_MS : MINUTE_MS;
+  let startMs = ms - ((ms + offsetMs(ms)) % stepMs);
+  while (startMs < ms && (offsetMs(startMs) - offsetMs(ms)) % stepMs !== 0) startMs += MINUTE_MS;
+  return startMs;
 }
 
 /** @param {string} day */
@@ -71,7 +74,10 @@ export function startOfDay(day) {
  * @param {Api.Step} step
  */
 export function endOf(startMs, step) {
-  return step === "minute" ? startMs + MINUTE_MS : startOf(startMs + 1.5 * (step === "hour" ? HOUR_MS : DAY_MS), step);
+  if (step === "minute") return startMs + MINUTE_MS;
+  if (step === "day") return startOf(startMs + 1.5 * DAY_MS, step);
+  const halfWayMs = startOf(startMs + HOUR_MS / 2, step);
+  return halfWayMs > startMs ? halfWayMs : startOf(startMs + HOUR_MS, step);
 }
 
 /** @param {number | string} time */
@@ -92,6 +98,15 @@ export function formatSecond(time) {
 /** @param {number | string} time */
 export function formatInstant(time) {
   return format(time, 23);
+}
+
+/**
+ * With as many digits as it has.
+ * @param {string} time
+ */
+export function formatExactly(time) {
+  const ms = Date.parse(time);
+  return ms % 1000 ? formatInstant(ms) : ms % MINUTE_MS ? formatSecond(ms) : formatMinute(ms);
 }
 
 /**

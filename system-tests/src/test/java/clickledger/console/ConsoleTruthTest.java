@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
 
 /** What the console says where ids are reused, clocks change, clicks age and answers stay away. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -247,6 +248,48 @@ class ConsoleTruthTest {
             browser.open("/advertisers/17");
             browser.sees("Gross clicks 0", "2027-02-01 19:00", "UTC+08:00");
         }
+    }
+
+    @Test
+    void anHourThatAClockChangeShortensBeginsAtTheChange(@TempDir Path folder) throws IOException {
+        try (ManualCluster island =
+                new ManualCluster(folder, "2027-04-03T17:00:00Z", Map.of("billing.zone", "Australia/Lord_Howe"))) {
+            island.store(
+                    "/v1/clicks",
+                    Stream.of("14:10", "14:40", "14:50", "15:10", "15:40", "15:50")
+                            .map(time -> click(time, 17, 1, Instant.parse("2027-04-03T" + time + ":00Z"), 100_000))
+                            .toList());
+            island.publish();
+            String range = "?step=hour&from=2027-04-03T14:00:00Z&to=2027-04-03T16:30:00Z";
+            assertThat(island.node(1)
+                            .get("/v1/advertisers/17/counts.csv" + range)
+                            .text())
+                    .contains("T01:00:00+11:00,3,", "T01:30:00+10:30,1,", "T02:00:00+10:30,2,");
+            browser.start(island.local().node(1).url());
+            browser.signIn(island.node(1).token());
+            browser.sees("the billing zone");
+            for (Map.Entry<String, Integer> hour :
+                    Map.of("01:00", 3, "01:30 UTC+10:30", 1, "02:00", 2).entrySet()) {
+                browser.open("/advertisers/17" + range);
+                browser.sees("Gross clicks 6");
+                browser.click("2027-04-04 " + hour.getKey());
+                browser.sees("Gross clicks " + hour.getValue());
+            }
+        }
+    }
+
+    @Test
+    void aRuleIsToldWithItsEmptySourceAndItsSeconds() {
+        JsonNode rule = change(
+                        "/v1/rules",
+                        Map.of(
+                                "advertiser_id", 160,
+                                "source", "",
+                                "from", "2027-11-09T17:00:30Z",
+                                "to", "2027-11-09T17:00:50.250Z"))
+                .json();
+        browser.open("/rules/" + rule.required("rule_id").asString());
+        browser.sees("Clicks with an empty source of advertiser 160", "2027-11-09 12:00:30 to 2027-11-09 12:00:50.250");
     }
 
     @Test

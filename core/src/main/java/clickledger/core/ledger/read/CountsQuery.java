@@ -195,8 +195,18 @@ public final class CountsQuery {
         long timeMs = minute * Row.MINUTE_MS;
         return switch (step) {
             case MINUTE -> timeMs;
-            case HOUR -> timeMs - Math.floorMod(timeMs + calendar.offsetMs(timeMs), HOUR_MS);
+            case HOUR -> hourStartMs(timeMs);
             case DAY -> calendar.startMs(calendar.periodOf(timeMs));
         };
+    }
+
+    /** Where the clocks change by part of an hour, the short hour begins at the change. */
+    private long hourStartMs(long timeMs) {
+        long offsetMs = calendar.offsetMs(timeMs);
+        long startMs = timeMs - Math.floorMod(timeMs + offsetMs, HOUR_MS);
+        while ((calendar.offsetMs(startMs) - offsetMs) % HOUR_MS != 0) {
+            startMs += Row.MINUTE_MS;
+        }
+        return startMs;
     }
 }
