@@ -15,3 +15,14 @@ was never voided, or has gained a row. 0.2.0 stored no path, and one token may h
 **Left.** Files that one token sends from one path, or through standard input, are one file, as the manual says.
 
 **Test.** `VoidFilesTest.aVoidUnderTheBareNameIsRetractedOnlyByThatName`. It replaces a test that asked for the wrong behaviour.
+
+## That option missed a file with times
+
+**Found by** the independent check of the operator's tools, made by a model. 0.2.0 voided a listing from `clicks`. After the upgrade,
+`--retract --verdict-id suspects.csv` gave five bad rows of five, and the clicks stayed void.
+
+**Cause.** The option names a stem, and the row's advertiser and time were put after it. 0.2.0 put nothing there. The earlier check had used a file of bare ids.
+
+**Fix.** A void whose whole id is the named stem counts as the file's, if it is on the row's click.
+
+**Test.** `VoidFilesTest.alsoIfThatVoidHasATime`.

@@ -57,6 +57,7 @@ class VoidFilesTest {
         storeAt(NOW, 8, "a", "both", "b");
         storeAt(NOW, 9, "again");
         storeAt(NOW, 10, "former");
+        storeAt(NOW, 29, "former-timed");
         storeAt(NOW, 11, "api");
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
@@ -458,6 +459,19 @@ class VoidFilesTest {
 
         run("void", "--retract", "--verdict-id=former.csv", file).succeeded();
         assertThat(clicksOf(10)).isOne();
+    }
+
+    @Test
+    void alsoIfThatVoidHasATime() throws IOException {
+        Map<String, Object> timed = new HashMap<>(verdict("timed.csv", "former-timed", "void"));
+        timed.put("event_time", NOW);
+        cluster.store("/v1/verdicts", List.of(timed));
+        String file = file("timed.csv", "click_id,advertiser_id,event_time", "former-timed,29," + NOW);
+
+        run("void", "--retract", "--verdict-id=timed.csv", file).succeeded();
+
+        assertThat(clicksOf(29)).isOne();
+        run("void", "--retract", "--verdict-id=timed.csv", file).succeeded();
     }
 
     @Test

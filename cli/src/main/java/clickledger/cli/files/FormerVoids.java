@@ -153,8 +153,10 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
         return hasWaited(verdict) || verdict.required("status").asString().equals("accepted");
     }
 
+    /** Release 0.2.0 put nothing after a stem, whatever the row had. */
     private static boolean hasIdFrom(VerdictIds ids, JsonNode verdict) {
-        return idOf(verdict).equals(ids.of(advertiserOf(verdict), timeOf(verdict)));
+        return idOf(verdict).equals(ids.of(advertiserOf(verdict), timeOf(verdict)))
+                || (ids.file() == null && idOf(verdict).equals(ids.stem()));
     }
 
     /** A row whose void has found a click means that click, whichever its id and time would name now. */
