@@ -44,6 +44,9 @@ public final class LedgerReplica implements Replica {
     private Positions.Saved checkpointed;
     private int commandsSinceCheckpoint;
 
+    /** Since the last publish. If it alone has, it takes no later batch either, and makes no claim that the others make. */
+    private boolean hasSkippedBatch;
+
     private LedgerReplica(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
         this.context = context;
         this.limits = limits;
@@ -83,7 +86,7 @@ public final class LedgerReplica implements Replica {
         commandsSinceCheckpoint++;
         switch (Wire.decode(entry, LedgerCommand.class)) {
             case Gather gather -> {
-                positions.apply(gather);
+                hasSkippedBatch |= !positions.apply(gather);
                 if (gather.publish()) {
                     publish(index);
                     checkpointIfDue(index);
@@ -131,6 +134,10 @@ public final class LedgerReplica implements Replica {
             writer.moveWatermark(index, positions.watermarkMs());
         } else {
             writer.publish(index, drafts);
+        }
+        if (hasSkippedBatch) {
+            hasSkippedBatch = false;
+            writer.attestView();
         }
     }
 

@@ -99,7 +99,7 @@ final class LedgerWriter {
                     chains = new TreeMap<>(made.chains());
                     noteView(
                             index,
-                            together.getLast().number(),
+                            !together.getLast().adjustments().isEmpty(),
                             together.getLast().watermarkMs());
                     runSet.add(made.runs(), together.getLast().watermarkMs());
                     attestChains(together.getLast().number());
@@ -130,17 +130,23 @@ final class LedgerWriter {
 
     void moveWatermark(long index, long watermarkMs) {
         publishing.run(() -> {
-            noteView(index, runSet.view().lastPublish(), watermarkMs);
+            noteView(index, false, watermarkMs);
             runSet.show(watermarkMs);
         });
     }
 
-    private void noteView(long index, long publish, long watermarkMs) {
+    /** The name follows from the log alone, or a wrong replica would name its view otherwise and never be contradicted. */
+    private void noteView(long index, boolean corrected, long watermarkMs) {
         claimsOfView = List.of(Claim.of(
                 Derived.LEDGER_RUN,
-                "the view of publish " + publish + " at entry " + index,
+                (corrected ? "the corrected view" : "the view") + " at entry " + index,
                 List.of(watermarkMs, List.copyOf(chains.values()))));
         claimsOfView.forEach(context::note);
+    }
+
+    /** Has the view of all that is applied compared, which a follower's otherwise is not. */
+    void attestView() {
+        publishing.run(() -> claimsOfView.forEach(context::attest));
     }
 
     /** What another replica must have made before the run set's present view is shown. */

@@ -69,17 +69,21 @@ final class Positions {
         return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments), reopenings);
     }
 
-    /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
-    void apply(LedgerCommand.Gather gather) {
+    /** Takes an entry's batches, and says whether it took all. The last such entry before a publish says how that enters verdicts. */
+    boolean apply(LedgerCommand.Gather gather) {
         netsVerdicts = !gather.splitsVerdicts();
-        gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
+        boolean tookAll = true;
+        for (LedgerCommand.SourcedBatch sourced : gather.batches()) {
+            tookAll &= apply(sourced.source(), sourced.batch());
+        }
+        return tookAll;
     }
 
     /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. The source sends a spoilt one again. */
-    private void apply(int source, DeltaBatch batch) {
+    private boolean apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
         if (batch.failsItsCheck() || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
-            return;
+            return false;
         }
         sources.set(source, after(position, batch));
         if (batch.rows().length > 0) {
@@ -92,6 +96,7 @@ final class Positions {
         }
         pendingBytes += batch.bytes();
         appliedBytes += batch.bytes();
+        return true;
     }
 
     /** An old number with a new time shows that the source has lost batches, and gives their numbers again. */
