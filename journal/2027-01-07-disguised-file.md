@@ -12,4 +12,20 @@ Storing the checksum would spare that read, but needs a new format, and old file
 **Test.** `SpreadingStateTest.aWrongFileWithTheRightCrcIsMendedThoughTheOthersRestartedBeforeItWasWritten` failed without the fix. `WrongStateTest` now plants such a run too.
 The first try planted a locator, whose read-back found it at once.
 
-**What is left.** The checkpoint is stored before those answers come, and the writer forgets its claim if it stops in those seconds. To hold the checkpoint would have it wait in vain for replicas that have merged the file away.
+## The checkpoint was stored before the answer came
+
+**Found by** the simulation: `DISGUISED_VERDICT_RUN follower seed 33` at 885922f9. The first fix had left this open.
+
+**How it showed.** A restarted replica confirmed the writer's state, which was stored 6 ms after it was saved. The writer then restarted on a full disk, and a newcomer copied its wrong run.
+The two outvoted the sound replica on the runs that they merged from it, and that one copied their state.
+
+**Cause.** The first question only starts the read, and its answer confirmed the state all the same. No replay undoes what is stored.
+
+**Fix.** While a replica reads a file that it is asked about, it leaves the claims on state out of its answer. One that has merged the file away reads nothing, so nobody waits in vain.
+
+**Cost.** A replica that writes a file which its peers have from before their restart holds its checkpoint until one has read that file at `copy.rate`, within the usual 20 s or 10 minutes.
+
+**Test.** `soIsOneWhoseWriterStopsWhileTheOthersReadTheirs` failed without the fix. It needs the others' disks to stall, or the answer comes first.
+The older test no longer reached the read: the others had stored no checkpoint with the run, and wrote it again after their restart. It now has them store one, and asserts that.
+
+**What is left.** The CRC-32C alone decides if the replica that confirms has merged the file away since its restart, or can't read it.

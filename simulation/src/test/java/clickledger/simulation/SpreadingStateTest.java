@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.SavedShard;
 import clickledger.core.explain.Search;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
@@ -20,6 +21,7 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -245,6 +247,43 @@ class SpreadingStateTest {
     @Test
     void aWrongFileWithTheRightCrcIsMendedThoughTheOthersRestartedBeforeItWasWritten() {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        disguiseAfterTheOthersRestarted(trigger, _ -> {});
+
+        assertThat(trigger.victim().node().report().mends())
+                .as("the mends of the replica with the wrong file")
+                .anyMatch(mend -> mend.kind().equals(Derived.VERDICT_RUN.label())
+                        && mend.lastDetail().contains(" with digest "));
+    }
+
+    @Test
+    void soIsOneWhoseWriterStopsWhileTheOthersReadTheirs() {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        Group group = disguiseAfterTheOthersRestarted(trigger, world -> {
+            assertThat(world.scheduler().runUntil(() -> trigger.victim() != null, 1000))
+                    .isTrue();
+            Node writer = trigger.victim().node();
+            world.nodes().stream().filter(node -> node != writer).forEach(node -> node.stallDisk(3000));
+            world.scheduler().runFor(2000);
+            writer.crash();
+            writer.start();
+        });
+
+        assertThat(group.members())
+                .as("the bytes of each replica's verdict runs")
+                .allMatch(member -> verdictRuns(member).equals(verdictRuns(trigger.victim())));
+    }
+
+    /** Those of its stored checkpoint. */
+    private static List<ByteBuffer> verdictRuns(Member member) {
+        Checkpoint stored = member.disk().checkpoint();
+        return (stored == null ? List.<FileRef>of() : stored.files())
+                .stream()
+                        .filter(file -> file.name().startsWith("histories-"))
+                        .map(file -> ByteBuffer.wrap(member.node().dataDisk().peek(member.shard() + "/files/" + file.name())))
+                        .toList();
+    }
+
+    private static Group disguiseAfterTheOthersRestarted(Trigger trigger, Consumer<World> meanwhile) {
         ShardId clicks = ShardId.click(0);
         AtomicInteger lagging = new AtomicInteger();
         Schedule schedule = new Schedule(
@@ -268,21 +307,22 @@ class SpreadingStateTest {
         world.scheduler().runFor(1000);
         schedule.clickAds(20);
         world.scheduler().runFor(3000);
+        new Inspector(world).ask(clicks, new SaveCheckpoint());
+        world.scheduler().runFor(10_000);
         for (Member sound : List.of(followers.getLast(), leader)) {
+            assertThat(verdictRuns(sound)).as("the runs that it restarts with").isNotEmpty();
             new Inspector(world).askAsLeader(sound.equals(leader) ? followers.getLast() : leader, new Search.ReadEnd());
             sound.node().crash();
             sound.node().start();
             world.scheduler().runUntil(sound.node()::ready, Inspector.PATIENCE_MS);
         }
-        trigger.arm(world);
+        trigger.arm(world, followers.getFirst());
         lagging.set(0);
+        meanwhile.accept(world);
         world.scheduler().runFor(30_000);
 
         assertThat(trigger.victim()).isEqualTo(followers.getFirst());
-        assertThat(trigger.victim().node().report().mends())
-                .as("the mends of the replica with the wrong file")
-                .anyMatch(mend -> mend.kind().equals(Derived.VERDICT_RUN.label())
-                        && mend.lastDetail().contains(" with digest "));
+        return group;
     }
 
     private static Checkpoint withWrongListing(Checkpoint right) {

@@ -18,9 +18,11 @@ final class Trigger {
     final SplittableRandom random;
     private final Role role;
     private World world;
+    private Member laggard;
     private Member victim;
     private boolean victimStartedAgain;
     private long savedIndex;
+    private String struckFile;
 
     Trigger(Role role, long seed) {
         this.role = role;
@@ -31,18 +33,37 @@ final class Trigger {
         world = running;
     }
 
+    /** Also for a member that is too far behind to serve. */
+    void arm(World running, Member behind) {
+        arm(running);
+        laggard = behind;
+    }
+
     boolean fires(ReplicaContext context) {
         if (world == null || victim != null) {
             return false;
         }
         Member member = world.group(context.shard()).on(context.node());
-        if (!member.serving() || member.believesItLeads() != (role == Role.LEADER)) {
+        if (!(member.serving() || member.equals(laggard)) || member.believesItLeads() != (role == Role.LEADER)) {
             return false;
         }
         victim = member;
         member.node().noteWrongState();
         member.node().trace("gets a wrong value in " + context.shard());
         return true;
+    }
+
+    /** A file that is written twice before anybody checks it must be wrong the second time too, or nothing is left to find. */
+    boolean firesAtEachWrite(ReplicaContext context, String file) {
+        if (fires(context)) {
+            struckFile = file;
+            return true;
+        }
+        return isVictim(context)
+                && file.equals(struckFile)
+                && !victimStartedAgain
+                && victim.node().report().mends().stream()
+                        .noneMatch(mend -> mend.shard().equals(victim.shard()));
     }
 
     /** Null until it has fired. */

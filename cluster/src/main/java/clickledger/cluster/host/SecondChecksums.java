@@ -1,7 +1,6 @@
 package clickledger.cluster.host;
 
 import clickledger.core.io.FileRef;
-import clickledger.core.replica.Done;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,37 +12,32 @@ import java.util.concurrent.CompletableFuture;
  * once and in its turn, only when another replica has just written it and asks. It runs on the node's loop.
  */
 final class SecondChecksums {
+    static final CompletableFuture<OptionalLong> NONE = CompletableFuture.completedFuture(OptionalLong.empty());
+
     private final ReplicaRun run;
     private final HostServices services;
-    private final Map<FileRef, OptionalLong> known = new HashMap<>();
-    private CompletableFuture<Done> reading = Steps.done();
+    private final Map<FileRef, CompletableFuture<OptionalLong>> known = new HashMap<>();
+    private CompletableFuture<OptionalLong> reading = NONE;
 
     SecondChecksums(ReplicaRun run, HostServices services) {
         this.run = run;
         this.services = services;
     }
 
-    /** Nothing until the file has been read, nor if it is damaged. That is left to the scrubber. */
-    OptionalLong of(String name) {
+    /** Completes once the file has been read, with nothing if it is damaged. That is left to the scrubber. */
+    CompletableFuture<OptionalLong> of(String name) {
         List<FileRef> listed = run.folder.listedFiles();
         return listed.stream()
                 .filter(file -> file.name().equals(name))
                 .findAny()
-                .map(this::of)
-                .orElse(OptionalLong.empty());
+                .map(file -> known.computeIfAbsent(file, this::read))
+                .orElse(NONE);
     }
 
-    private OptionalLong of(FileRef file) {
-        OptionalLong checksum = known.putIfAbsent(file, OptionalLong.empty());
-        if (checksum != null) {
-            return checksum;
-        }
+    private CompletableFuture<OptionalLong> read(FileRef file) {
         FileCheck check = new FileCheck(
                 services.loop(), run.folder, services.catchUpPace().until(run.ending::isDone));
-        reading = reading.thenCompose(_ -> check.secondChecksum(file)).handle((read, failure) -> {
-            known.put(file, failure == null ? read : OptionalLong.empty());
-            return Done.DONE;
-        });
-        return OptionalLong.empty();
+        reading = reading.thenCompose(_ -> check.secondChecksum(file)).exceptionally(_ -> OptionalLong.empty());
+        return reading;
     }
 }

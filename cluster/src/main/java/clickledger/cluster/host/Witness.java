@@ -170,24 +170,33 @@ final class Witness {
         disputed.remove(claim);
     }
 
+    /** It confirms no state while it reads a file that it is asked about, or a checkpoint would be stored before its objection. */
     Digests answer(ReadClaims read) {
         SortedMap<String, Long> digests = new TreeMap<>();
         read.names().stream()
                 .map(name -> made.getOrDefault(name, run.seconding.named(name)))
                 .filter(Objects::nonNull)
                 .forEach(claim -> digests.put(claim.name(), claim.digest()));
-        read.names().stream()
-                .filter(name -> !digests.containsKey(name))
-                .forEach(name -> secondChecksumFor(name).ifPresent(checksum -> digests.put(name, checksum)));
+        boolean isReading = false;
+        for (String name : read.names()) {
+            if (!digests.containsKey(name)) {
+                CompletableFuture<OptionalLong> second = secondChecksumFor(name);
+                isReading |= !second.isDone();
+                second.getNow(OptionalLong.empty()).ifPresent(checksum -> digests.put(name, checksum));
+            }
+        }
+        if (isReading) {
+            digests.keySet().removeIf(name -> made.get(name) instanceof Claim claim && claim.isOfState());
+        }
         return new Digests(digests);
     }
 
     /** For the second claim on a file that it has from an earlier run or a copy, if it agrees on the first. */
-    private OptionalLong secondChecksumFor(String name) {
+    private CompletableFuture<OptionalLong> secondChecksumFor(String name) {
         Claim first = made.get(disguisedFile(name));
         return first != null && name.equals(secondName(first))
                 ? secondChecksums.of(first.name())
-                : OptionalLong.empty();
+                : SecondChecksums.NONE;
     }
 
     private static String secondName(Claim first) {
