@@ -279,7 +279,8 @@ class SpreadingStateTest {
         return (stored == null ? List.<FileRef>of() : stored.files())
                 .stream()
                         .filter(file -> file.name().startsWith("histories-"))
-                        .map(file -> ByteBuffer.wrap(member.node().dataDisk().peek(member.shard() + "/files/" + file.name())))
+                        .map(file -> ByteBuffer.wrap(
+                                member.node().dataDisk().peek(member.shard() + "/files/" + file.name())))
                         .toList();
     }
 

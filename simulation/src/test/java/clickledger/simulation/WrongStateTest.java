@@ -91,6 +91,7 @@ class WrongStateTest {
                         .as("its mends")
                         .containsAnyOf(
                                 kind.label(),
+                                (one.value().spoilsBatches() ? Derived.BATCH : kind).label(),
                                 Derived.MEMORY.label(),
                                 Derived.CHECKPOINT.label(),
                                 Derived.DAMAGED_FILE.label()));

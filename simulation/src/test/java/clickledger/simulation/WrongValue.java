@@ -76,6 +76,11 @@ enum WrongValue {
         this.toldAs = Optional.ofNullable(toldAs);
     }
 
+    /** A leader may make a batch from a wrong verdict run, which is contradicted before the run is compared. */
+    boolean spoilsBatches() {
+        return this == VERDICT_RUN || this == DISGUISED_VERDICT_RUN;
+    }
+
     /** Followers deliver no batch and write no archive file while their leader can. */
     boolean strikes(Trigger.Role role) {
         return role == Trigger.Role.LEADER || (this != DELIVERED_BATCH && this != ARCHIVE_FILE);
@@ -242,7 +247,9 @@ enum WrongValue {
                         (method, arguments, call) -> method.startsWith("create")
                                         && arguments[0] instanceof String name
                                         && name.matches(names)
-                                        && trigger.fires(context)
+                                        && (this == ARCHIVE_FILE
+                                                ? trigger.firesAtEachWrite(context, name)
+                                                : trigger.fires(context))
                                 ? flippingSink(files, name, trigger)
                                 : call.get()));
     }
