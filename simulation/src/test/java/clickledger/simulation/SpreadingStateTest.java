@@ -262,7 +262,7 @@ class SpreadingStateTest {
             assertThat(world.scheduler().runUntil(() -> trigger.victim() != null, 1000))
                     .isTrue();
             Node writer = trigger.victim().node();
-            world.nodes().stream().filter(node -> node != writer).forEach(node -> node.stallDisk(3000));
+            world.nodes().stream().filter(node -> node.id() != writer.id()).forEach(node -> node.stallDisk(3000));
             world.scheduler().runFor(2000);
             writer.crash();
             writer.start();

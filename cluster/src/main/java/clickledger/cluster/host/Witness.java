@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -186,7 +187,10 @@ final class Witness {
             }
         }
         if (isReading) {
-            digests.keySet().removeIf(name -> made.get(name) instanceof Claim claim && claim.isOfState());
+            digests.keySet()
+                    .removeIf(name -> Optional.ofNullable(made.get(name))
+                            .filter(Claim::isOfState)
+                            .isPresent());
         }
         return new Digests(digests);
     }
