@@ -23,6 +23,8 @@ That costs each replica that leaves before `upgrade finish` a checkpoint of its 
 
 Of 200 such schedules 190 passed. Nine missed a confirmed void, as did 8 of 200 with no drain: version 1 rescues no verdict of the last entry, since it keeps no trace of a retraction that missed one. In one, the machine that was
 put back copied the witness's checkpoint and did not serve again, since nothing finds a fork under version 1.
+On a later build 23 of 400 missed a void, and none stayed unready. `DrainedReplicaTest.norAVoid` is expected to fail on the void. Version 1 is frozen, so it can't gain that trace; to rescue the verdict without it
+would bring back [a void behind its own undo](2027-01-07-void-stored-behind-its-undo.md).
 
 **A flaw of the rig.** A fork can lose a move of the manual clock, and the rescue rightly waits for that time. The schedule waited for the replica to go without setting the clock again, so about one seed in a hundred
 never ended. Seeds 129 and 289 of 400 were seen waiting so before these changes, and 23 and 123 after. It now sets the clock again first, as the other schedules do.
