@@ -28,6 +28,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The command that `status` advises stopped the replicas from following the nodes](2027-01-07-advised-replicas-stop-following.md)
 - [The advised `--verdict-id` could not be pasted](2027-01-07-advised-stem-not-quoted.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
+- [A node spread another cluster's list of nodes](2027-01-07-another-clusters-roster.md)
 - [The simulation audited before a rescue had ended](2027-01-07-audit-before-the-rescue.md)
 - [The audit line of a retraction didn't name the rule](2027-01-07-audit-line-of-a-retraction.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
@@ -100,7 +101,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
 - [A fork's losing side was deleted if its node had been drained](2027-01-07-fork-witness-drained.md)
 - [A founder that was lost before the founding ended left a cluster that was never founded (H13)](2027-01-07-founder-lost-before-the-founding.md)
-- [Two founders with new data folders never found the cluster (open)](2027-01-07-founders-with-new-data-folders.md)
+- [Two founders with new data folders never founded the cluster](2027-01-07-founders-with-new-data-folders.md)
 - [The fraud role read invoices through `/v1/explain`](2027-01-07-fraud-reads-invoice.md)
 - [A full backup disk was never pruned](2027-01-07-full-backup-disk.md)
 - [`gap` named none of the days that a leap had invoiced (K21)](2027-01-07-gap-after-a-leap.md)
@@ -109,6 +110,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A host with a final dot got a certificate that the commands refused](2027-01-07-host-with-a-final-dot.md)
 - [One hung disk blocked another node's drain](2027-01-07-hung-disk-blocks-a-drain.md)
 - [A node whose disk hung went on honouring revoked tokens](2027-01-07-hung-disk-keeps-tokens-alive.md)
+- [A replica whose reads of files hung took the lead, and kept it](2027-01-07-hung-files-keep-the-lead.md)
 - [A log that hung froze its node, which still said ready](2027-01-07-hung-log-freezes-the-node.md)
 - [`status` said healthy while a node's reads hung](2027-01-07-hung-reads-healthy.md)
 - [`import` was silent for ten minutes when TLS failed (a lead)](2027-01-07-import-silent-on-tls.md)
@@ -152,6 +154,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A shard stalled for the vote of a log that was set aside (H3)](2027-01-07-newcomer-needed.md)
 - [No alert covered an expired certificate or an absent cold disk](2027-01-07-no-alert-for-certificate-or-cold-disk.md)
 - [The runbook for lost disks had no folder for a replaced or added node](2027-01-07-no-folder-for-a-lost-machine.md)
+- [Two waits for an added node that has yet to run (open)](2027-01-07-nodes-that-have-yet-to-come.md)
 - [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
 - [An old `clock` file won over a newer one](2027-01-07-old-clock-file-wins.md)
 - [An old disk that no mark shows (L5, D8, T2)](2027-01-07-old-disk-that-no-mark-shows.md)
@@ -164,12 +167,13 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Clients with no token failed every token's downloads](2027-01-07-open-routes-take-the-room.md)
 - [How each lead ended](2027-01-07-other-leads.md)
 - [The upgrade from 0.2.0 outvoted sound replicas](2027-01-07-outvoted-by-the-upgrade.md)
-- [A gateway makes an overtaken change again after its client has gone (open)](2027-01-07-overtaken-change-made-again.md)
+- [A gateway made an overtaken change again after its client had gone](2027-01-07-overtaken-change-made-again.md)
 - [A file that retracted its own voids reported them as bad rows](2027-01-07-own-retraction-makes-a-bad-row.md)
 - [A page that was damaged on every replica stopped the shard at each retry (H7)](2027-01-07-page-damaged-everywhere.md)
 - [A part that could not be opened kept its replica from starting (H12)](2027-01-07-part-that-may-not-be-opened.md)
 - [A path was taken for SQL's names, and a full disk was known only in English](2027-01-07-paths-and-errors-in-sql.md)
-- [A node that stalls for 10 s at its start ends (open)](2027-01-07-pause-in-the-trial-handshake.md)
+- [A node that stalled for 10 s at its start ended](2027-01-07-pause-in-the-trial-handshake.md)
+- [A look for free ports took them](2027-01-07-port-probe-takes-the-port.md)
 - [Behind a proxy for each node, one stopped node failed a third of all commands](2027-01-07-proxy-without-its-node.md)
 - [`void` took a proxy's 404 for an unknown id](2027-01-07-proxys-404-taken-for-an-unknown-id.md)
 - [Raw clicks were readable by every user of the machine](2027-01-07-public-backup.md)
@@ -189,7 +193,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
 - [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
 - [`void --retract` of one click reinstated an earlier click with its id](2027-01-07-repeat-taken-for-a-void.md)
-- [A removal doesn't end while its request is repeated (open)](2027-01-07-repeated-removal-never-ends.md)
+- [A removal didn't end while its request was repeated](2027-01-07-repeated-removal-never-ends.md)
 - [A repeat with the same `Idempotency-Key` brings a retracted rule back](2027-01-07-repeats-key-is-forgotten.md)
 - [`nodes replace` returned before the machine held anything (K6)](2027-01-07-replace-returned-early.md)
 - [A source with U+FFFD was stored, but the commands refused it](2027-01-07-replacement-character.md)
@@ -198,7 +202,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A folder with rescued rows and no label was taken for a backup](2027-01-07-rescued-rows-taken-for-a-backup.md)
 - [`disk.reserve` was overrun when another replica was down (K12, M2)](2027-01-07-reserve-overrun.md)
 - [A restart gave a node that is cut off a new hour](2027-01-07-restart-renews-the-hour.md)
-- [A corrected restore keeps failing on the first cold folder (open)](2027-01-07-restore-after-a-closed-cold-folder.md)
+- [A corrected restore kept failing on the first cold folder](2027-01-07-restore-after-a-closed-cold-folder.md)
 - [Nodes were restored from different snapshots of one number](2027-01-07-restore-from-two-folders.md)
 - [A restore needed room for all cold files on the data disk](2027-01-07-restore-needs-room-for-cold-files.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
@@ -216,6 +220,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A fork lost a token's revocation](2027-01-07-revocation-lost-in-a-fork.md)
 - [A revoked token still acted](2027-01-07-revoked-token-acts.md)
 - [The runbook named the wrong cure for a recount with no room](2027-01-07-room-for-a-recount.md)
+- [`RouterTest` failed when the machine stalled](2027-01-07-router-test-stalls.md)
 - [`import` and `void` dropped rows above the header](2027-01-07-rows-above-the-header.md)
 - [The rows of one id raced each other (K16)](2027-01-07-rows-of-one-id-race.md)
 - [`void` by rule hung at a silent node, and its request came back later](2027-01-07-rule-at-a-silent-node.md)
@@ -223,6 +228,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A rule that reached 59 days back failed after a long stop](2027-01-07-rule-fails-after-a-stop.md)
 - [A rule on a source that keeps sending never caught up](2027-01-07-rule-never-catches-up.md)
 - [After a fork, a watching rule skipped clicks](2027-01-07-rule-skips-clicks-after-a-fork.md)
+- [The console misstated what a rule voids](2027-01-07-rule-told-wrongly.md)
 - [A rule was taken for an earlier one whose source was the text `null`](2027-01-07-rule-with-the-source-null.md)
 - [Four rules within the limits ended each control leader in turn](2027-01-07-rules-end-every-leader.md)
 - [No day sealed once a ledger shard had lost a seal in a fork](2027-01-07-seal-lost-in-a-fork.md)
@@ -231,6 +237,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A second founding erased the survivors](2027-01-07-second-founding.md)
 - [A second process was let onto a serving node's data](2027-01-07-second-process.md)
 - [The upgrade's steps worked only once on a machine](2027-01-07-second-upgrade-of-a-machine.md)
+- [Hours overlapped where the clocks change by half an hour](2027-01-07-short-hour.md)
 - [A short stop counted as a long one after a lag (K37)](2027-01-07-short-stop-after-a-lag.md)
 - [Real nodes with sick disks and links, and at saturation](2027-01-07-sick-node-runs.md)
 - [With one name for several nodes, a silent first address failed every command (K50)](2027-01-07-silent-address.md)
@@ -250,7 +257,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A start before the restore ended the new cluster](2027-01-07-start-before-restore.md)
 - [`status` blamed the clock of a node that was only starting (K62)](2027-01-07-starting-clock-blamed.md)
 - [After a restart with no quorum, `status` took only the `admin` token (M3)](2027-01-07-status-needs-the-admin-token.md)
-- [A retraction overlooks a second void whose stem ends like a path's (open in part)](2027-01-07-stem-that-ends-like-a-paths.md)
+- [A retraction overlooked a second void whose stem ends like a path's](2027-01-07-stem-that-ends-like-a-paths.md)
 - [The story of a reused id was about an older click](2027-01-07-story-of-an-older-click.md)
 - [A replica whose loop stuck before it served kept a lead](2027-01-07-stuck-before-serving.md)
 - [A leader whose disk hung in a read kept its lead (K27)](2027-01-07-stuck-leader.md)
@@ -266,7 +273,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [An undo missed a rescued void that was on its way to the log](2027-01-07-undo-during-a-rescue.md)
 - [The systemd unit didn't wait for other disks, and an upgrade dropped their paths](2027-01-07-unit-and-other-disks.md)
 - [Checks of `verify` that no test missed (T13)](2027-01-07-untested-refusals-of-verify.md)
-- [Past 200 verdicts, a void's cause can be another click (open)](2027-01-07-untold-void-names-another-click.md)
+- [Past 200 verdicts, a void's cause could be another click](2027-01-07-untold-void-names-another-click.md)
 - [`void` dropped a vendor's rows whose status was `duplicate`](2027-01-07-vendors-duplicates-dropped.md)
 - [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
@@ -277,7 +284,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [Nothing guarded the way back for packed states and files (O6)](2027-01-07-way-back-unguarded.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [A node showed a withdrawn seal for over 30 s](2027-01-07-withdrawn-seal-in-the-cache.md)
-- [A fork's witness drops a log that it has set aside (open)](2027-01-07-witness-log-set-aside.md)
+- [A fork's witness drops a log that it has set aside](2027-01-07-witness-log-set-aside.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
 - [A wrong archive file was copied over a sound one](2027-01-07-wrong-file-over-a-sound-one.md)
 - [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)
