@@ -8,19 +8,23 @@ import clickledger.client.Verdict;
 import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Finds the voids that a file gave a click while its row read otherwise. A verdict id holds the row's time, and a time
@@ -31,32 +35,34 @@ import tools.jackson.databind.node.MissingNode;
  */
 record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) {
     private static final String NOT_FOUND = "not_found";
+    private static final String TOO_OLD = "over 62 days old";
+    private static final String TOO_MANY = "too many attempts";
     private static final String RULE_AUTHOR = "rule:";
 
     /**
      * The voids on a click.
      *
      * @param own the ids of the file's that stand
+     * @param inEffect those of them that keep the click void
      * @param withdrawn the ids of the file's that are retracted
      * @param doubtful one that stands under another stem, and that the file may have given
+     * @param hasUnlisted whether one stands that the cluster no longer lists, so that it may be anyone's
      */
     record Standing(
             List<String> own,
+            List<String> inEffect,
             List<String> withdrawn,
-            @Nullable Other doubtful) {}
+            @Nullable Other doubtful,
+            boolean hasUnlisted) {}
 
     /** A void under another stem, or under none. */
     record Other(String verdictId, String author, @Nullable VerdictIds ids) {}
 
     /** It blocks. */
     Standing of(Verdict row) {
-        JsonNode named = story(row.clickId(), row.eventTime());
+        JsonNode named = storyAtAnyAge(row.clickId(), row.eventTime());
         JsonNode story = storyOfClickOf(row, named);
-        Set<String> retracted = named.path("verdicts")
-                .valueStream()
-                .filter(verdict -> !isVoid(verdict))
-                .map(FormerVoids::idOf)
-                .collect(Collectors.toSet());
+        Set<String> retracted = retractedIn(named);
         List<JsonNode> fromPath = voidsFromPath(story, row);
         List<String> own = fromPath.stream()
                 .filter(verdict -> hasIdFrom(ids, verdict))
@@ -65,6 +71,11 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
                 .toList();
         return new Standing(
                 own.stream().filter(id -> !retracted.contains(id)).toList(),
+                fromPath.stream()
+                        .filter(verdict -> mayKeepVoid(story, verdict, retracted))
+                        .map(FormerVoids::idOf)
+                        .filter(own::contains)
+                        .toList(),
                 own.stream().filter(retracted::contains).toList(),
                 Stream.concat(fromPath.stream(), givenAgain(named, row, fromPath).stream())
                         .filter(verdict -> !hasIdFrom(ids, verdict) && !retracted.contains(idOf(verdict)))
@@ -72,7 +83,41 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
                                 !verdict.required("status").asString().equals("rejected"))
                         .map(verdict -> new Other(idOf(verdict), authorOf(verdict), idsOf(verdict)))
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                hasUnlistedVoid(story));
+    }
+
+    /** A retraction that came too late for its void is stored too, and withdraws nothing. */
+    private static Set<String> retractedIn(JsonNode story) {
+        Set<String> given = new HashSet<>();
+        Set<String> retracted = new HashSet<>();
+        for (JsonNode verdict : story.path("verdicts")) {
+            if (isVoid(verdict)) {
+                if (tookEffectOrWaited(verdict)) {
+                    given.add(idOf(verdict));
+                }
+            } else if (!given.contains(idOf(verdict))
+                    || verdict.required("status").asString().equals("accepted")) {
+                retracted.add(idOf(verdict));
+            }
+        }
+        return retracted;
+    }
+
+    private static boolean mayKeepVoid(JsonNode story, JsonNode verdict, Set<String> retracted) {
+        return isVoid(verdict)
+                && !retracted.contains(idOf(verdict))
+                && (verdict.hasNonNull("click_event_time")
+                        || (tookEffectOrWaited(verdict) && story.path("void").asBoolean(false)));
+    }
+
+    private static boolean hasUnlistedVoid(JsonNode story) {
+        Set<String> retracted = retractedIn(story);
+        return story.path("unlisted_voids").valueStream().anyMatch(time -> Instant.parse(time.asString()).equals(timeOf(story)))
+                || (story.path("void").asBoolean(false)
+                        && story.path("verdicts")
+                                .valueStream()
+                                .noneMatch(verdict -> mayKeepVoid(story, verdict, retracted)));
     }
 
     /**
@@ -169,7 +214,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
             return story;
         }
         return own.hasNonNull("click_event_time")
-                ? story(row.clickId(), Instant.parse(own.get("click_event_time").asString()))
+                ? storyAtAnyAge(row.clickId(), Instant.parse(own.get("click_event_time").asString()))
                 : hasFoundNoClick(story, own) ? story : MissingNode.getInstance();
     }
 
@@ -198,7 +243,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
     /** Or on none. A story doesn't name a void's click in format version 1, nor if it waited in release 0.2.0. */
     private boolean isOnClickOf(JsonNode story, JsonNode verdict) {
         if (verdict.hasNonNull("click_event_time")) {
-            return verdict.get("click_event_time").equals(story.get("event_time"));
+            return Instant.parse(verdict.get("click_event_time").asString()).equals(timeOf(story));
         }
         if (timeOf(verdict) != null) {
             return Objects.equals(
@@ -241,16 +286,43 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
         return Instant.parse(stored.required("received_at").asString());
     }
 
+    /** Missing if the id is unknown, or the click too old. */
     private JsonNode story(String clickId, @Nullable Instant eventTime) {
+        return storyOr(clickId, eventTime, MissingNode::getInstance);
+    }
+
+    /** A click's story ends after 62 days, when its voids may still be new. Then they tell which clicks there are. */
+    private JsonNode storyAtAnyAge(String clickId, @Nullable Instant eventTime) {
+        return storyOr(clickId, eventTime, () -> {
+            ObjectNode listed = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8)).asObject();
+            Stream<Instant> clicks = Stream.concat(
+                            listed.required("unlisted_voids").valueStream(),
+                            listed.required("verdicts").valueStream().map(verdict -> verdict.path("click_event_time")))
+                    .filter(JsonNode::isString)
+                    .map(time -> Instant.parse(time.asString()));
+            Optional<Instant> named = eventTime == null
+                    ? clicks.max(Comparator.naturalOrder())
+                    : clicks.filter(click -> msBetween(click, eventTime) <= ClickRules.HORIZON_MS)
+                            .min(Comparator.comparingLong(click -> msBetween(click, eventTime)));
+            return listed.put("event_time", named.map(Instant::toString).orElse(null));
+        });
+    }
+
+    private static long msBetween(Instant one, Instant other) {
+        return Duration.between(one, other).abs().toMillis();
+    }
+
+    private JsonNode storyOr(String clickId, @Nullable Instant eventTime, Supplier<JsonNode> ifTooOld) {
         try {
             return client.get("/v1/clicks?click_id=" + URLEncoder.encode(clickId, UTF_8)
                     + (eventTime == null ? "" : "&event_time=" + eventTime.toEpochMilli()));
         } catch (ApiException failure) {
-            // A proxy's 404 says nothing of the id.
-            if (!NOT_FOUND.equals(failure.code())) {
+            // A proxy's 404 says nothing of the id. A node has one code for all stories that it can't tell.
+            String why = String.valueOf(failure.getMessage());
+            if (!NOT_FOUND.equals(failure.code()) || why.contains(TOO_MANY)) {
                 throw failure;
             }
-            return MissingNode.getInstance();
+            return why.contains(TOO_OLD) ? ifTooOld.get() : MissingNode.getInstance();
         }
     }
 

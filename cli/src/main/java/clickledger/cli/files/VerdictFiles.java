@@ -268,7 +268,10 @@ public record VerdictFiles(
             if (!standing.withdrawn().isEmpty()) {
                 outcome = outcome.thenApply(own -> weightier(own, new Outcome(Outcome.Status.DUPLICATE, null, null)));
             }
-            outcome = retractAlso(former.client(), row, standing.own(), outcome);
+            outcome = retractAlso(former.client(), row, standing, outcome);
+            if (standing.hasUnlisted()) {
+                outcome = outcome.thenApply(own -> weightier(own, tooOld("a void that may be this file's")));
+            }
             FormerVoids.Other other = standing.doubtful();
             return other == null ? outcome : outcome.thenApply(own -> weightier(own, staysVoid(former.ids(), other)));
         } catch (ApiException failure) {
@@ -291,6 +294,13 @@ public record VerdictFiles(
                         + ", and to leave it, with " + ids.option());
     }
 
+    private static Outcome tooOld(String which) {
+        return new Outcome(
+                Outcome.Status.REJECTED,
+                "too_old",
+                "the click stays void by " + which + ", which is over 60 days old and can't be retracted any more");
+    }
+
     /** If that can't be told, the row stays bad. */
     private static boolean isNoLongerInDoubt(FormerVoids former, Verdict retraction) {
         try {
@@ -301,13 +311,23 @@ public record VerdictFiles(
     }
 
     private static CompletableFuture<Outcome> retractAlso(
-            ClickLedgerClient client, Verdict row, List<String> ids, CompletableFuture<Outcome> soFar) {
+            ClickLedgerClient client, Verdict row, FormerVoids.Standing standing, CompletableFuture<Outcome> soFar) {
         CompletableFuture<Outcome> outcome = soFar;
-        for (String id : ids) {
+        for (String id : standing.own()) {
             Verdict other = new Verdict(id, row.clickId(), row.action(), row.reason(), null, null, row.publicReason());
-            outcome = outcome.thenCombine(submitAnew(client, other), VerdictFiles::weightier);
+            outcome = outcome.thenCombine(
+                    submitAnew(client, other),
+                    (own, answered) -> weightier(
+                            own,
+                            standing.inEffect().contains(id) && foundNoVoid(answered)
+                                    ? tooOld("this file's void " + id)
+                                    : answered));
         }
         return outcome;
+    }
+
+    private static boolean foundNoVoid(Outcome outcome) {
+        return weight(outcome) == 0 || outcome.status() == Outcome.Status.PENDING || "unmatched".equals(outcome.code());
     }
 
     /** A retraction is meant for the void that is there now, even if an earlier run found none. */

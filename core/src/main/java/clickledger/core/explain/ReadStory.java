@@ -1,6 +1,7 @@
 package clickledger.core.explain;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * neither an attempt nor a verdict.
  *
  * @param eventTimeMs names the click as a void's time does, also past the horizon
+ * @param verdictsOnly leaves out attempts and click, and so never fails for their age or lack
  */
 @Format("explain.read-story")
-public record ReadStory(String clickId, @Nullable Long eventTimeMs) implements Request<ClickStory> {}
+public record ReadStory(String clickId, @Nullable Long eventTimeMs, @Since(2) boolean verdictsOnly) implements Request<ClickStory> {
+    public ReadStory(String clickId, @Nullable Long eventTimeMs) {
+        this(clickId, eventTimeMs, false);
+    }
+}

@@ -24,7 +24,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ReadStory} from one moment of the shard, reading the attempts off the loop. */
@@ -33,6 +35,9 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
 
     public CompletableFuture<ClickStory> read(ReadStory request) {
         return context.readBarrier().thenCompose(_ -> {
+            if (request.verdictsOnly() && context.formatVersion() < 2) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "this shard has not heard yet that the upgrade is finished");
+            }
             long nowMs = shard.stampMs();
             VerdictStory verdicts = shard.verdictStories().apply(request.clickId());
             KnownClick latest = request.eventTimeMs() == null ? ids.find(request.clickId(), nowMs) : null;
@@ -41,10 +46,27 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         });
     }
 
+    private static List<Long> unlistedVoids(VerdictStory verdicts, List<AnsweredVerdict> listed) {
+        Set<Long> positions = listed.stream().map(AnsweredVerdict::position).collect(Collectors.toSet());
+        return verdicts.voidClicks().stream()
+                .filter(click -> {
+                    List<Long> standing = verdicts.verdicts().stream()
+                            .filter(told -> click.equals(told.click()) && told.withdrawn() == null)
+                            .map(told -> told.stored().position())
+                            .toList();
+                    return standing.isEmpty() || !positions.containsAll(standing);
+                })
+                .map(Charge::eventTimeMs)
+                .toList();
+    }
+
     private ClickStory tell(
             ReadStory request, @Nullable KnownClick latest, VerdictStory verdicts, IdHistory history, long nowMs) {
         String clickId = request.clickId();
         List<AnsweredVerdict> answered = withText(verdicts, history);
+        if (request.verdictsOnly()) {
+            return new ClickStory(List.of(), answered, null, unlistedVoids(verdicts, answered));
+        }
         Long askedMs = request.eventTimeMs();
         List<Long> timesMs = askedMs == null ? likelyTimes(latest, verdicts, answered) : List.of(askedMs);
         StoredAttempt click = firstClick(clickId, timesMs, history);

@@ -1,5 +1,6 @@
 package clickledger.server.explain;
 
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
@@ -7,6 +8,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
@@ -22,6 +25,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +62,16 @@ public final class StoryRoutes {
                     click == null ? null : Instant.ofEpochMilli(click.windowStartMs()),
                     click == null ? null : LocalDate.ofEpochDay(click.billingPeriod()),
                     click == null ? null : click.late());
+        }
+    }
+
+    /** {@code unlistedVoids} has the event times of the clicks on which a void stands that is not in the list. */
+    record VerdictList(String clickId, List<StoredVerdict> verdicts, List<Instant> unlistedVoids) {
+        static VerdictList of(String clickId, ClickStory read) {
+            return new VerdictList(
+                    clickId,
+                    read.verdicts().stream().map(StoredVerdict::of).toList(),
+                    Objects.requireNonNull(read.unlistedVoidsMs()).stream().map(Instant::ofEpochMilli).toList());
         }
     }
 
@@ -133,7 +147,12 @@ public final class StoryRoutes {
                 .allow(Role.FRAUD, Role.FINANCE)
                 .query(CLICK_ID, EVENT_TIME)
                 .costly()
-                .json(Story.class, this::story));
+                .json(Story.class, this::story),
+                Route.get("/v1/verdicts", "The verdicts with one click id, however old its clicks are")
+                .allow(Role.FRAUD, Role.FINANCE)
+                .query(CLICK_ID)
+                .costly()
+                .json(VerdictList.class, this::verdicts));
     }
 
     public static String clickId(Call call) {
@@ -142,6 +161,21 @@ public final class StoryRoutes {
             throw Problem.invalid("click_id must be 1 to " + ClickIds.MAX_LENGTH + " printable ASCII characters");
         }
         return clickId;
+    }
+
+    private CompletableFuture<VerdictList> verdicts(Call call) {
+        String clickId = clickId(call);
+        NodeServices asked = node.forCall(call);
+        return asked.ask(ShardId.CONTROL, new RosterChange.Read())
+                .thenCompose(roster -> {
+                    if (roster.formatVersion() < 2) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "the verdicts of a click over 62 days old can't be listed until the upgrade is finished");
+                    }
+                    return asked.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, null, true));
+                })
+                .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }
 
     private CompletableFuture<Story> story(Call call) {

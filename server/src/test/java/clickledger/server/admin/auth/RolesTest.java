@@ -32,6 +32,7 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ads: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ledger: advertiser fraud finance operator
             GET /v1/clicks: fraud finance operator
+            GET /v1/verdicts: fraud finance operator
             GET /v1/periods: fraud finance operator
             GET /v1/periods/{period}: fraud finance operator
             GET /v1/periods/{period}/invoices: finance operator

@@ -1,0 +1,120 @@
+package clickledger.contract;
+
+import static clickledger.contract.Api.click;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.support.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code void --retract} on day 70, when the clicks of day 0 have no story. Each test has advertisers of its own. */
+class OldVoidFilesTest {
+    private static final Instant START = Instant.parse("2027-01-05T12:00:00Z");
+
+    @TempDir
+    static Path folder;
+
+    private static ManualCluster cluster;
+
+    @BeforeAll
+    static void voidOverSeventyDays() throws IOException {
+        cluster = new ManualCluster(folder.resolve("cluster"), START.toString(), Map.of());
+        store("mended", 1, day(0));
+        store("shared", 2, day(0));
+        store("forgotten", 3, day(0));
+        store("reused", 4, day(0));
+        send("forgotten", day(0).plusSeconds(1)).succeeded();
+        cluster.setClock(day(2));
+        store("reused", 5, day(2));
+        cluster.setClock(day(9));
+        store("expired", 6, day(9));
+        send("expired", day(9).plusSeconds(1)).succeeded();
+
+        cluster.setClock(day(40));
+        send("mended", day(0).plusSeconds(1)).succeeded();
+        for (String clickId : List.of("mended", "shared", "forgotten", "reused")) {
+            send(clickId, day(0)).succeeded();
+        }
+        send("reused", day(2)).succeeded();
+        send("expired", day(9)).succeeded();
+        String secret = Command.run(cluster.local().directory(), "token", "create", "second", "--role=fraud")
+                .succeeded()
+                .out();
+        send("shared", day(0), "--token-file=" + Files.writeString(folder.resolve("token"), secret))
+                .succeeded();
+        cluster.setClock(day(70));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void whatTheRowGaveBeforeItWasMendedIsWithdrawn() throws IOException {
+        send("mended", day(0), "--retract").succeeded();
+        assertThat(clicksOf(1)).isOne();
+        send("mended", day(0), "--retract").succeeded();
+    }
+
+    @Test
+    void anotherClickWithTheIdStaysVoid() throws IOException {
+        send("reused", day(0), "--retract").succeeded();
+        assertThat(List.of(clicksOf(4), clicksOf(5))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void anotherTokensVoidFromThePathFailsIt() throws IOException {
+        assertStaysVoid("shared", day(0), 2, "token second");
+    }
+
+    @Test
+    void aFormerVoidThatIsTooOldToRetractFailsIt() throws IOException {
+        assertStaysVoid("expired", day(9), 6, "over 60 days old");
+    }
+
+    @Test
+    void aVoidThatIsTooOldToBeListedFailsIt() throws IOException {
+        assertStaysVoid("forgotten", day(0), 3, "over 60 days old");
+    }
+
+    private static void assertStaysVoid(String clickId, Instant time, long advertiser, String why) throws IOException {
+        for (int run = 0; run < 2; run++) {
+            Command retracted = send(clickId, time, "--retract");
+            assertThat(retracted.exitCode()).isOne();
+            assertThat(retracted.err()).contains("stays void", why);
+        }
+        assertThat(clicksOf(advertiser)).isZero();
+    }
+
+    private static Instant day(int number) {
+        return START.plus(Duration.ofDays(number));
+    }
+
+    private static void store(String clickId, long advertiser, Instant time) {
+        cluster.store("/v1/clicks", List.of(click(clickId, advertiser, 7, time.toString(), 1000)));
+    }
+
+    private static Command send(String clickId, Instant time) throws IOException {
+        return send(clickId, time, "--reason=bot");
+    }
+
+    private static Command send(String clickId, Instant time, String option) throws IOException {
+        Path file = Files.write(folder.resolve(clickId + ".csv"), List.of("click_id,event_time", clickId + "," + time));
+        return Command.run(cluster.local().directory(), "void", file.toString(), option);
+    }
+
+    private static long clicksOf(long advertiser) {
+        cluster.publish();
+        return cluster.node(1).clicksOf(advertiser);
+    }
+}
