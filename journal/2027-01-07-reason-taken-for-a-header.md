@@ -23,15 +23,25 @@ The same check found these. Each was reproduced with `void --dry-run`.
 
 **Tests.** `aRowThatCanBeNoHeaderEndsNoFile`, and three more cases of `noRowBelowADoubtfulHeaderIsRead`.
 
+## A title that was taken for the header
+
+`Group by,Click ID`, then `Advertiser,17`, then the header voided the id `17`. The same bytes are a file of one row and a second file, so neither reading is safe.
+
+**Fix.** A header may be a title if its first value is no field's name, or if it names only the click id, and not as `click_id`. `void` holds the rows below such a header back for the
+first 50 lines. If another header follows them there, it names both lines and sends nothing. The same header again is no rival.
+
+**Cost.** Such a short file can't be joined to one with other columns. A title that starts with a bare `click_id`, or with the names of two fields, is still taken for the header.
+
+**Tests.** `nothingIsVoidedIfATitleMayBeTheHeader` replaces a test that asked for the first reading. `aHeaderThatLooksLikeATitleMayComeAgain` guards joined files.
+
 ## What stays (open)
 
-Both files below are byte for byte a joined file too, so a rule that reads them reads that one wrongly.
+The file below is byte for byte a joined file too, so a rule that reads it reads that one wrongly.
 
 | file | its other reading | what happens |
 |---|---|---|
 | `click_id,sub_id`, then `a,click_id` | A header with the columns swapped. Even with a UUID for `a`, it may be a cut row and a header whose first column has no name, as pandas writes | The file ends there, aloud |
-| `Group by,Click ID`, then `Advertiser,17`, then the header | A file of one row, and a second file | The id `17` is voided. With no line between title and header, no wrong id is |
 
 One simple rule was weighed and not built: a line with a real id in the id's column is a row. It voids the wrong column after that cut row, and after a header with a name like `sha256hash_of_ua`.
 
-**Tests.** `aBareMacroBesideAnIdInTheFirstColumnEndsNoFile` and `aTitleThatNamesTheClickIdIsNoHeader` are expected to fail.
+**Test.** `aBareMacroBesideAnIdInTheFirstColumnEndsNoFile` is expected to fail.

@@ -9,10 +9,9 @@ import java.util.Map;
 /**
  * Where a CSV file has the fields that are read.
  *
- * @param width the number of columns, those without a name included
- * @param namedWidth the number up to the last column that has a name
+ * @param namedWidth the number of columns up to the last column that has a name
  */
-record CsvHeader(Map<String, Integer> columns, int width, int namedWidth, String clickIdName) {
+record CsvHeader(long line, List<String> names, Map<String, Integer> columns, int namedWidth, String clickIdName) {
     /** It must have each required field, and none twice. */
     static CsvHeader of(List<String> names, WantedFields fields, long line) throws IOException {
         Map<String, Integer> columns = new HashMap<>();
@@ -32,7 +31,27 @@ record CsvHeader(Map<String, Integer> columns, int width, int namedWidth, String
             }
         }
         return new CsvHeader(
-                columns, names.size(), namedWidth, names.get(columns.getOrDefault(WantedFields.CLICK_ID, 0)));
+                line, names, columns, namedWidth, names.get(columns.getOrDefault(WantedFields.CLICK_ID, 0)));
+    }
+
+    /** The number of columns, those without a name included. */
+    int width() {
+        return names.size();
+    }
+
+    /** A report may name the click id above its header: after a label, as in {@code Group by,Click ID}, or as one. */
+    boolean mayBeATitle() {
+        return (!names.getFirst().isBlank() && !columns.containsValue(0))
+                || (columns.size() == 1 && !clickIdName.equals(WantedFields.CLICK_ID));
+    }
+
+    /** Files that were joined each bring their byte order mark. */
+    boolean isRepeatedBy(List<String> values) {
+        return plain(names).equals(plain(values));
+    }
+
+    private static String plain(List<String> values) {
+        return String.join("\n", values).replaceAll("[\uFEFF\"]", "").strip();
     }
 
     int clickIdColumn() {

@@ -94,6 +94,15 @@ final class CsvRows implements RowSource {
 
     @Override
     public void read(Listener listener) throws IOException {
+        HeldRows rows = new HeldRows(listener);
+        try {
+            readInto(rows);
+        } finally {
+            rows.release();
+        }
+    }
+
+    private void readInto(HeldRows listener) throws IOException {
         LinesAboveHeader above = new LinesAboveHeader(listener);
         for (int i = 0; i < aboveHeader.size(); i++) {
             String content = aboveHeader.get(i);
@@ -130,7 +139,7 @@ final class CsvRows implements RowSource {
     }
 
     /** True if there is none. Otherwise it starts at {@link #line}. */
-    private boolean readToABrokenRow(RowText rest, LinesAboveHeader above, Listener listener) throws IOException {
+    private boolean readToABrokenRow(RowText rest, LinesAboveHeader above, HeldRows listener) throws IOException {
         try (JsonParser parser = CSV.reader(schema(separator)).createParser(rest)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 List<String> values = new ArrayList<>();
@@ -142,9 +151,14 @@ final class CsvRows implements RowSource {
                             ? LINE_BREAK.matcher(value).results().count()
                             : 0;
                 }
+                if (line > MAX_LINES_ABOVE_HEADER || fields.required.size() > 1 || !header.mayBeATitle()) {
+                    listener.release();
+                }
                 if (isHeader(values)) {
+                    refuseTwoHeaders(values, listener);
                     header = CsvHeader.of(values, fields, line);
                 } else if (mayHideAHeader(values)) {
+                    refuseTwoHeaders(values, listener);
                     throw twoReadings();
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
                     if (header.clickIdColumn() < values.size()) {
@@ -217,6 +231,21 @@ final class CsvRows implements RowSource {
                 || IntStream.range(0, values.size())
                         .anyMatch(column -> swallowsRows(column, values.get(column))
                                 && HiddenHeaders.mayBeIn(values.get(column), header));
+    }
+
+    /** The lines between two headers near the top are a short file that was joined to another, or titles. */
+    private void refuseTwoHeaders(List<String> values, HeldRows rows) throws IOException {
+        if (rows.holdsARow()
+                && !header.isRepeatedBy(values)
+                && values.stream()
+                        .anyMatch(
+                                value -> WantedFields.namesClickId(value) || HiddenHeaders.hasOtherSeparator(value))) {
+            rows.drop();
+            throw new IOException(
+                    "line " + header.line() + " and line " + line + " may each be the header, so no row was"
+                            + " read; delete the titles above the header, or give the lines from the second on a file of their"
+                            + " own, or if it is a row, put an apostrophe (') before a value that says click_id");
+        }
     }
 
     private IOException twoReadings() {

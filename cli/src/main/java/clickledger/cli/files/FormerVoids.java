@@ -113,7 +113,9 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
 
     private static boolean hasUnlistedVoid(JsonNode story) {
         Set<String> retracted = retractedIn(story);
-        return story.path("unlisted_voids").valueStream().anyMatch(time -> Instant.parse(time.asString()).equals(timeOf(story)))
+        return story.path("unlisted_voids")
+                        .valueStream()
+                        .anyMatch(time -> Instant.parse(time.asString()).equals(timeOf(story)))
                 || (story.path("void").asBoolean(false)
                         && story.path("verdicts")
                                 .valueStream()
@@ -214,7 +216,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
             return story;
         }
         return own.hasNonNull("click_event_time")
-                ? storyAtAnyAge(row.clickId(), Instant.parse(own.get("click_event_time").asString()))
+                ? storyAtAnyAge(
+                        row.clickId(), Instant.parse(own.get("click_event_time").asString()))
                 : hasFoundNoClick(story, own) ? story : MissingNode.getInstance();
     }
 
@@ -294,7 +297,8 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
     /** A click's story ends after 62 days, when its voids may still be new. Then they tell which clicks there are. */
     private JsonNode storyAtAnyAge(String clickId, @Nullable Instant eventTime) {
         return storyOr(clickId, eventTime, () -> {
-            ObjectNode listed = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8)).asObject();
+            ObjectNode listed = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8))
+                    .asObject();
             Stream<Instant> clicks = Stream.concat(
                             listed.required("unlisted_voids").valueStream(),
                             listed.required("verdicts").valueStream().map(verdict -> verdict.path("click_event_time")))

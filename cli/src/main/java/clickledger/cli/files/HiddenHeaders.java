@@ -47,7 +47,7 @@ final class HiddenHeaders {
                                 isName(column, values, header) && !leavesColumnsAsTheyAre(column, values, header));
     }
 
-    private static boolean hasOtherSeparator(String line) {
+    static boolean hasOtherSeparator(String line) {
         String[] names = ANY_SEPARATOR.split(line, -1);
         return names.length > 1 && Arrays.stream(names).anyMatch(WantedFields::namesClickId);
     }

@@ -444,11 +444,27 @@ class FileReadingTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Group by,Click ID\nAdvertiser,17\nclick_id,reason\nc,bot",
+                "Group by,click_id\nAdvertiser,17\nclick_id,score\nc,1",
+                "Group by,Click ID\nAdvertiser,17\nVendor,Click ID\nx,c",
+                "Group by,Click ID\nAdvertiser,17\nclick_id;reason\nc;bot",
+                "Group by,Click ID,Reason\nAdvertiser,17,\nclick_id,reason,score\nc,bot,1",
+                "Click ID,all\n17,Acme\nclick_id,reason\nc,bot"
+            })
+    void nothingIsVoidedIfATitleMayBeTheHeader(String rows) throws IOException {
+        assertThat(run("void", rows, UTF_8)).isOne();
+        assertThat(printed("click_id")).as("the ids that are voided").isEmpty();
+        assertThat(err.toString()).contains("line 1 and line 3 may each be the header");
+    }
+
     @Test
-    @KnownIssue(failsWith = "the ids that are voided")
-    void aTitleThatNamesTheClickIdIsNoHeader() throws IOException {
-        run("void", "Group by,Click ID\nAdvertiser,17\nclick_id,reason\nc,bot", UTF_8);
-        assertThat(printed("click_id")).as("the ids that are voided").containsExactly("c");
+    void aHeaderThatLooksLikeATitleMayComeAgain() throws IOException {
+        assertThat(run("void", "Vendor,Click ID\nx,a\nVendor,Click ID\nx,b", UTF_8))
+                .isZero();
+        assertThat(printed("click_id")).containsExactly("a", "b");
     }
 
     @Test

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param verdictsOnly leaves out attempts and click, and so never fails for their age or lack
  */
 @Format("explain.read-story")
-public record ReadStory(String clickId, @Nullable Long eventTimeMs, @Since(2) boolean verdictsOnly) implements Request<ClickStory> {
+public record ReadStory(
+        String clickId,
+        @Nullable Long eventTimeMs,
+        @Since(2) boolean verdictsOnly) implements Request<ClickStory> {
     public ReadStory(String clickId, @Nullable Long eventTimeMs) {
         this(clickId, eventTimeMs, false);
     }

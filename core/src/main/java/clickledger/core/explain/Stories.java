@@ -36,7 +36,8 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     public CompletableFuture<ClickStory> read(ReadStory request) {
         return context.readBarrier().thenCompose(_ -> {
             if (request.verdictsOnly() && context.formatVersion() < 2) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "this shard has not heard yet that the upgrade is finished");
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE, "this shard has not heard yet that the upgrade is finished");
             }
             long nowMs = shard.stampMs();
             VerdictStory verdicts = shard.verdictStories().apply(request.clickId());

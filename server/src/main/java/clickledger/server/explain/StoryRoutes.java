@@ -71,7 +71,9 @@ public final class StoryRoutes {
             return new VerdictList(
                     clickId,
                     read.verdicts().stream().map(StoredVerdict::of).toList(),
-                    Objects.requireNonNull(read.unlistedVoidsMs()).stream().map(Instant::ofEpochMilli).toList());
+                    Objects.requireNonNull(read.unlistedVoidsMs()).stream()
+                            .map(Instant::ofEpochMilli)
+                            .toList());
         }
     }
 
@@ -143,16 +145,17 @@ public final class StoryRoutes {
     }
 
     public List<Route> routes() {
-        return List.of(Route.get("/v1/clicks", "Every attempt and verdict with one click id")
-                .allow(Role.FRAUD, Role.FINANCE)
-                .query(CLICK_ID, EVENT_TIME)
-                .costly()
-                .json(Story.class, this::story),
+        return List.of(
+                Route.get("/v1/clicks", "Every attempt and verdict with one click id")
+                        .allow(Role.FRAUD, Role.FINANCE)
+                        .query(CLICK_ID, EVENT_TIME)
+                        .costly()
+                        .json(Story.class, this::story),
                 Route.get("/v1/verdicts", "The verdicts with one click id, however old its clicks are")
-                .allow(Role.FRAUD, Role.FINANCE)
-                .query(CLICK_ID)
-                .costly()
-                .json(VerdictList.class, this::verdicts));
+                        .allow(Role.FRAUD, Role.FINANCE)
+                        .query(CLICK_ID)
+                        .costly()
+                        .json(VerdictList.class, this::verdicts));
     }
 
     public static String clickId(Call call) {
