@@ -1,0 +1,88 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.archive.CheckSegment;
+import clickledger.core.clicks.archive.CopySegment;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The copies of a leader's wrong archive file are so slow that another voter's file of that name is listed first. */
+class LateCopyTest {
+    private static final ShardId CLICKS = ShardId.click(0);
+
+    private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
+    private final List<Runnable> slowCopies = new ArrayList<>();
+    private final List<FileRef> wrong = new ArrayList<>();
+    private boolean isChecked;
+
+    @Test
+    @KnownIssue(failsWith = "a sound replica has the wrong file")
+    void aLateCopyOfAWrongFileReplacesNoCheckedOne() {
+        Schedule schedule = new Schedule(
+                0,
+                Setup.small(16, false, 200),
+                real -> (context, checkpoint) -> takingNoCopyIfWrong(
+                        context, WrongValue.ARCHIVE_FILE.in(real, trigger).open(slow(context), checkpoint)));
+        World world = schedule.world();
+        world.scheduler().runFor(5000);
+        trigger.arm(world);
+        schedule.clickAds(20);
+        assertThat(world.scheduler().runUntil(() -> isChecked, 15_000)).isTrue();
+        world.scheduler().runFor(200);
+        assertThat(slowCopies).hasSize(2);
+        List<Member> sound = world.group(CLICKS).members().stream()
+                .filter(member -> !member.equals(trigger.victim()))
+                .toList();
+        slowCopies.forEach(Runnable::run);
+
+        assertThat(world.scheduler()
+                        .runUntil(
+                                () -> sound.stream()
+                                        .anyMatch(each -> each.disk().has(wrong.getFirst())),
+                                5000))
+                .as("a sound replica has the wrong file")
+                .isFalse();
+    }
+
+    private Replica takingNoCopyIfWrong(ReplicaContext context, Replica real) {
+        return Interposer.wrap(Replica.class, real, "handle", (request, handle) -> {
+            isChecked |= request instanceof CheckSegment;
+            return request instanceof CopySegment && isVictim(context.node())
+                    ? new CompletableFuture<>()
+                    : handle.apply(request);
+        });
+    }
+
+    private ReplicaContext slow(ReplicaContext context) {
+        return Interposer.around(ReplicaContext.class, context, (method, arguments, call) -> {
+            if (!method.equals("fetch") || !context.shard().equals(CLICKS)) {
+                return call.get();
+            }
+            if (isVictim(context.node())) {
+                return new CompletableFuture<>();
+            }
+            if (!isVictim((int) arguments[0]) || slowCopies.size() == 2) {
+                return call.get();
+            }
+            wrong.add((FileRef) arguments[1]);
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            slowCopies.add(() -> context.loop().execute(() -> released.complete(null)));
+            return released.thenCompose(_ -> (CompletableFuture<?>) call.get());
+        });
+    }
+
+    private boolean isVictim(int node) {
+        return trigger.victim() != null && trigger.victim().node().id() == node;
+    }
+}
