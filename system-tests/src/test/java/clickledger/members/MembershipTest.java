@@ -3,6 +3,7 @@ package clickledger.members;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cli.local.LocalNode;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
@@ -72,6 +73,21 @@ class MembershipTest {
             nodes("add", "--no-wait");
 
             assertThat(replicasOn(nodes("resume", "4"), 5)).isEqualTo(7);
+        }
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void waitingForARemovalStopsTheLocalNode() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, NOW, Map.of())) {
+            nodes("add", "--no-wait");
+            ProcessHandle removed = cluster.local().node(4).process().orElseThrow();
+            nodes("remove", "4", "--no-wait");
+
+            nodes("wait");
+
+            assertThat(cluster.local().nodes()).extracting(LocalNode::id).containsExactly(1, 2, 3);
+            eventually().until(() -> !removed.isAlive());
         }
     }
 

@@ -89,20 +89,14 @@ final class Enlisting {
     static void forgetRemoved(ClusterOptions cluster, JsonNode nodes) throws IOException {
         Path directory = cluster.directory().orElse(null);
         List<Member> members = addresses(nodes).members();
-        updateUrls(cluster, nodes);
-        if (directory != null && !AdminFolder.isOne(directory)) {
+        if (directory != null && AdminFolder.isOne(directory)) {
+            new AdminFolder(directory).writeUrls(members);
+        } else if (directory != null && LocalCluster.exists(directory)) {
             for (LocalNode node : LocalCluster.open(directory).nodes()) {
                 if (members.stream().noneMatch(member -> member.id() == node.id())) {
                     node.retire();
                 }
             }
-        }
-    }
-
-    static void updateUrls(ClusterOptions cluster, JsonNode nodes) throws IOException {
-        Path directory = cluster.directory().orElse(null);
-        if (directory != null && AdminFolder.isOne(directory)) {
-            new AdminFolder(directory).writeUrls(addresses(nodes).members());
         }
     }
 

@@ -66,7 +66,7 @@ public final class NodesCommand {
 
     @Command(name = "wait", description = "Show the progress until every replica is where it ought to be.")
     void await(@Mixin Common common) throws IOException {
-        Enlisting.updateUrls(common.cluster, run(common, _ -> {}));
+        Enlisting.forgetRemoved(common.cluster, run(common, _ -> {}));
     }
 
     @Command(name = "add", description = "Add a node and write its configuration. A local cluster starts it too.")
