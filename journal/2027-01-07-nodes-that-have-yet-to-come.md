@@ -1,4 +1,4 @@
-# Two waits for an added node that has yet to run (open)
+# Two waits for an added node that has yet to run
 
 **Found by** leads of the independent checks, made by a model. The first was reproduced on real nodes, and both in the simulation.
 
@@ -7,18 +7,23 @@
 **How it shows.** A cluster of one node got a second, which was not started, and was restarted. All shards had a leader, but clicks got `retry` and the clock showed no time. Two of three founders
 do the same on the way to five replicas. Nothing is lost.
 
-**Cause.** After a full stop the time goes on once a quorum of clocks agree. `Roster.quorum` counts the replicas that are wanted, not those that vote.
+**Cause.** After a full stop the time goes on once a quorum of clocks agree. `Roster.quorum` counted the replicas that are wanted, not those that vote.
 
-**Fix.** None was tried. The clock would have to believe reports of the voters, which may be stale, and too small a quorum lets a minority's wall clocks set a time that can't be taken back.
+**Fix.** While every shard has a leader in reach, the quorum is a majority of the voters of the shard that has the most, if that is fewer. Only leaders' reports count, since a follower's may be stale, and too
+small a quorum lets a minority's wall clocks set a time that can't be taken back. The clocks of most of the nodes heard must still agree, and a confirmation still needs most of all nodes.
+So the clocks that decide are those that did before the nodes were added. The cost is one look at the reports with each heartbeat.
 
-**Test.** `MembershipTest.aMajorityOfTheVotersThatIsRestartedBeforeTheNewNodesHaveRunHasTheTime` is expected to fail. It holds with three replicas.
+**Test.** `MembershipTest.aMajorityOfTheVotersThatIsRestartedBeforeTheNewNodesHaveRunHasTheTime` failed before. `aMinorityOfTheVotersThatIsRestartedDuringAGrowthHasNoTime` guards the other side. A first version of it founded one node, which the simulation's rig can't. On real nodes, one that was restarted after it got a second had no time and answered `retry` before, and accepts the click now.
 
 ## Moves
 
 **How it shows.** Shards are to move onto two nodes, and one is down. Not all of them reach the one that runs. They keep all their old replicas meanwhile.
 
-**Cause.** `Mover.claim` needs the turns of all the nodes that a shard lacks, and the first shard holds the dead node's for good.
+**Cause.** `Mover.claim` needed the turns of all the nodes that a shard lacks, and the first shard held the dead node's for good.
 
-**Fix.** None was tried. Giving a dead node no turn would send it all its shards at once when it starts. Asking for a part of the target needs the present voters, of which the mover has only a hint, and a stale one would drop a voter.
+**Fix.** While some of the nodes that a shard lacks are up, only their turns count. A shard that lacks only dead nodes waits for their turn as before, since with no turn a node would get all its shards at once when it starts.
+The whole target is still asked for: a part would need the present voters, of which the mover has only a hint, and a stale one would drop a voter.
 
-**Test.** `MembershipTest.aNewNodeGetsItsReplicasThoughAnotherNewNodeIsDown` is expected to fail. It holds if both nodes run.
+**Cost.** A node that starts late may receive several replicas at once: those of the shards that invited it in the last 30 s.
+
+**Test.** `MembershipTest.aNewNodeGetsItsReplicasThoughAnotherNewNodeIsDown` failed before.

@@ -7,13 +7,13 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -252,7 +252,6 @@ class MembershipTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the time of a majority")
     void aMajorityOfTheVotersThatIsRestartedBeforeTheNewNodesHaveRunHasTheTime() {
         found(3);
         enlist();
@@ -268,7 +267,30 @@ class MembershipTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the shards on the node that runs")
+    void aMinorityOfTheVotersThatIsRestartedDuringAGrowthHasNoTime() {
+        found(3);
+        Node fourth = enlist();
+        enlist();
+        inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(5));
+        scheduler.runFor(6000);
+        world.nodes().forEach(Node::crash);
+        world.node(1).start();
+        scheduler.runFor(20_000);
+        assertThat(hasTime(world.node(1))).as("one of three voters").isFalse();
+
+        List.of(world.node(2), world.node(3), fourth).forEach(Node::start);
+        await(() -> world.groups().stream().allMatch(group -> group.on(4).serving()));
+        scheduler.runFor(6000);
+        assertThat(hasTime(world.node(1))).as("four of four voters").isTrue();
+
+        world.nodes().forEach(Node::crash);
+        world.node(1).start();
+        world.node(2).start();
+        scheduler.runFor(20_000);
+        assertThat(hasTime(world.node(1))).as("two of four voters").isFalse();
+    }
+
+    @Test
     void aNewNodeGetsItsReplicasThoughAnotherNewNodeIsDown() {
         found(3);
         Node live = enlist();
@@ -304,6 +326,12 @@ class MembershipTest {
                 .mapToObj(i -> after.targets().get(i).nodes().contains(node)
                         && !before.targets().get(i).nodes().contains(node))
                 .toList();
+    }
+
+    private boolean hasTime(Node node) {
+        var status = world.outside().callNode(node.id(), new ClockStatus.Read(), 2000);
+        await(status::isDone);
+        return status.join().nowMs() != null;
     }
 
     private boolean holdsNoReplica(int node) {

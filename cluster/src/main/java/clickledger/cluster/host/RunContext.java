@@ -204,6 +204,11 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
     }
 
     @Override
+    public boolean isUp(int node) {
+        return services.shards().isUp(node);
+    }
+
+    @Override
     public void mended(Derived kind, String detail) {
         services.mends().add(run.shard, kind, detail);
     }

@@ -97,13 +97,14 @@ final class Mover {
 
     /**
      * Takes the turn of the nodes that the shard has yet to reach, unless an earlier shard has one of them. A voter that is down needs no
-     * turn, and a shard with no leader could not use one.
+     * turn, and a shard with no leader could not use one. While some of those nodes are up, only their turns count.
      */
     private boolean claim(Target target, Set<Integer> receiving) {
         List<Integer> present = context.shards().votingNodes(target.shard());
         List<Integer> missing =
                 target.nodes().stream().filter(node -> !present.contains(node)).toList();
-        if (present.isEmpty() || missing.stream().anyMatch(receiving::contains)) {
+        List<Integer> up = missing.stream().filter(context.shards()::isUp).toList();
+        if (present.isEmpty() || (up.isEmpty() ? missing : up).stream().anyMatch(receiving::contains)) {
             return false;
         }
         receiving.addAll(missing);

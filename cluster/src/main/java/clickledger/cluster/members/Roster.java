@@ -9,6 +9,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,9 +90,23 @@ public record Roster(
         return seats.stream().filter(seat -> seat.duty() != Duty.LEAVING).toList();
     }
 
-    /** The fewest nodes on which a shard can serve. */
-    public int quorum() {
-        return Math.min(replicas, seats.size()) / 2 + 1;
+    /**
+     * How many nodes' clocks must agree: a majority of a shard's replicas. Replicas that have yet to be added are left out only while
+     * every shard has a leader, which shows that a majority of its real voters is in reach.
+     *
+     * @param votersByLeader a shard's voters by the word of its leader, or none if no leader is heard
+     */
+    public int quorum(Function<ShardId, List<Integer>> votersByLeader) {
+        int wanted = Math.min(replicas, seats.size());
+        int most = 0;
+        for (Target target : targets) {
+            int voters = votersByLeader.apply(target.shard()).size();
+            if (voters == 0 || voters >= wanted) {
+                return wanted / 2 + 1;
+            }
+            most = Math.max(most, voters);
+        }
+        return (targets.isEmpty() ? wanted : most) / 2 + 1;
     }
 
     public Optional<Seat> find(int node) {

@@ -110,6 +110,11 @@ public final class Router implements Shards {
                 .orElse(List.of());
     }
 
+    @Override
+    public boolean isUp(int node) {
+        return peers.isUp(node);
+    }
+
     private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {
         ReplicaHost replicas = host;
         return replicas == null

@@ -16,8 +16,11 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +36,13 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             Transport transport,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
-        Peers peers = new Peers(transport, roster.directory(), openClock(config, machine, roster), machine);
+        // The clock is part of the heartbeats that tell who votes, so it comes first.
+        AtomicReference<Function<ShardId, List<Integer>>> voters = new AtomicReference<>(_ -> List.of());
+        NodeClock clock =
+                openClock(config, machine, roster, () -> roster.current().quorum(voters.get()));
+        Peers peers = new Peers(transport, roster.directory(), clock, machine);
         Router router = new Router(transport, peers, machine.loop());
+        voters.set(router::votingNodes);
         roster.spread(transport);
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
         router.attach(host);
@@ -73,7 +81,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         return Done.DONE;
     }
 
-    private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster) throws IOException {
+    private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster, IntSupplier quorum)
+            throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
         return new NodeClock(
@@ -83,7 +92,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         machine.wallClock()::millis,
                         machine.loop()::elapsedMs,
                         () -> roster.current().seats().size(),
-                        () -> roster.current().quorum(),
+                        quorum,
                         saved -> {
                             NodeClock.Saved readable =
                                     saved.readableBy(roster.current().formatVersion());

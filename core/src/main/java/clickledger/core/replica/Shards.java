@@ -21,4 +21,9 @@ public interface Shards {
     default List<Integer> votingNodes(ShardId shard) {
         return servingNodes(shard);
     }
+
+    /** Whether the node answered its last heartbeat. Only a hint too. */
+    default boolean isUp(int node) {
+        return true;
+    }
 }
