@@ -15,7 +15,14 @@ No replica makes a claim on a mended locator, and no format changes.
 **An option that lost.** Taking the replay's moves too. A later segment may make the same move, from what the erring leader knew, and the second removal could take another id's entry with the same fingerprint out of the
 table. Without moves an old entry only lingers until it expires, and a void finds its click by asking each segment.
 
-**What stays.** A locator with a wrong decision that is lost everywhere before the seal's check has mended it. The replay differs from it, and nothing tells that from a replay that errs, so it is still refused, and a void that needs it waits.
-Taking it anyway was not tried: the check would then find nothing to mend, and rules that the wrong decision misled would not be reviewed. `LostEverywhereTest.aLocatorWithAWrongDecision…` is expected to fail.
+**A wrong locator that is lost before its mend.** The replay differs from it, and nothing tells that from a replay that errs, so it was refused and a void that needed it was never answered. Now it is taken in the same way, if the checkpoint
+says that the segment's period is still to be checked. The recount then vouches for the replay, as it would have for the lost file. A differing replay of a checked segment is still refused.
 
-**Tests.** `LostEverywhereTest`, whose two cases of locators fail without the fix, and `IndexRestorerTest.replacesLostMendedLocators…`, which does too.
+We had feared that the check would then find nothing to mend, and so not review the rules that the wrong decision misled. But what follows a mend depends on the locator's name, and the replay's has a mended one. That is from reading `DecisionChecks`: no test has a rule
+run across such a loss.
+
+**What stays.** A wrong locator of a period whose check was skipped or gave up is still refused. In a segment that is billed to two periods, of which one is checked, only the other's rows are compared with a recount again.
+
+**Tests.** `LostEverywhereTest`, whose two cases of locators fail without the fix, and `IndexRestorerTest.replacesLostMendedLocators…`, which does too. For the locator that is not mended yet, `LostEverywhereTest.aLocatorWithAWrongDecision…` and
+`theDayAfterSuchALoss…`, and `IndexRestorerTest.takesAReplayThatDiffers…`. All fail without that fix. It was not run on real nodes.
+With it, 72 schedules of `WrongDecisionTest`, 300 new ones of `SimulationTest` and ten seeds of each of `WrongStateTest`'s wrong locators pass.

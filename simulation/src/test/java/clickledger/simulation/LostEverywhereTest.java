@@ -20,7 +20,6 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
@@ -97,7 +96,6 @@ class LostEverywhereTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the void is answered")
     void aLocatorWithAWrongDecisionThatIsNotMendedYet() {
         errs = true;
         for (int i = 0; i < 2 * CLICKS; i++) {
@@ -110,6 +108,32 @@ class LostEverywhereTest {
         assertStored("c0", Verdict.Action.VOID, clickedMs);
         assertThat(sealedClicks(day)).isEqualTo(CLICKS - 1);
         assertDuplicateVerdictsWereStoredTwice();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MISSED_DUPLICATE, true", "FALSE_DUPLICATE, true", "FALSE_DUPLICATE, false"})
+    void theDayAfterSuchALossNeedsNoCorrection(WrongDecision mistake, boolean absent) {
+        fault = mistake;
+        errs = true;
+        for (int i = 0; i < 2 * CLICKS; i++) {
+            click("c" + i % CLICKS);
+        }
+        errs = false;
+
+        lose("ids-.*locator", absent, true);
+
+        for (int i = 0; i < CLICKS; i += 2) {
+            assertStored("c" + i, Verdict.Action.VOID, clickedMs);
+        }
+        assertThat(sealedClicks(day)).isEqualTo(CLICKS / 2);
+        for (Member member : world.group(SHARD).members()) {
+            inspector.await(SHARD, member, new AfterCheck<>(day, new ReadClickStatus()), _ -> true);
+        }
+        for (int i = 0; i < CLICKS; i++) {
+            assertStored("c" + i, i % 2 == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID, i % 2 == 0 ? null : clickedMs);
+        }
+        assertThat(sealedClicks(day + 1)).isZero();
+        awaitHealth();
     }
 
     /** The answers to attempts are wrong here on purpose, so the whole audit of the archive doesn't apply. */

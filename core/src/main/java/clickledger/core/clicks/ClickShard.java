@@ -15,6 +15,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.AfterCheck;
+import clickledger.core.mending.DecisionChecks;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
@@ -71,7 +72,8 @@ public final class ClickShard implements Replica {
         public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
             SoundCopies sound = new SoundCopies(files, archive, spec.calendar(), saved.archive(), lost);
-            IdIndex.Restored index = ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
+            long uncheckedFromMs = DecisionChecks.uncheckedFromMs(spec, saved.checks(), saved.machine().stampMs());
+            IdIndex.Restored index = ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost, uncheckedFromMs);
             VerdictStore.Rebuilt histories = rebuildHistories(spec, files, sound, saved, lost);
             Map<FileRef, FileRef> replacements = new HashMap<>(index.replacements());
             replacements.putAll(histories.replacements());

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -50,11 +51,26 @@ public final class DecisionChecks {
         this.context = context;
         this.shard = shard;
         calendar = context.spec().calendar();
-        nextPeriod = saved == null ? context.spec().firstPeriod() : saved.nextPeriod();
+        nextPeriod = nextPeriodOf(context.spec(), saved);
         dueMs = calendar.cutMs(nextPeriod);
         // The state that a copy or a replay replaced may have misled rules as leader, and can no longer be checked.
         boolean replaced = context.replaysAfterDispute() || (saved != null && saved.node() != context.node());
         reviewThrough = replaced ? calendar.periodOf(shard.stampMs()) + 2 : saved == null ? 0 : saved.reviewThrough();
+    }
+
+    /** A replica that starts from this state will check the segments that reach this stamp. */
+    public static long uncheckedFromMs(ClusterSpec spec, @Nullable Saved saved, long stampMs) {
+        int period = Math.max(nextPeriodOf(spec, saved), oldestCheckable(spec.calendar(), stampMs));
+        return Billed.to(period, spec.calendar()).firstStampMs();
+    }
+
+    private static int nextPeriodOf(ClusterSpec spec, @Nullable Saved saved) {
+        return saved == null ? spec.firstPeriod() : saved.nextPeriod();
+    }
+
+    /** An older period's rows are leaving the index, and no void can name its clicks. */
+    private static int oldestCheckable(BillingCalendar calendar, long stampMs) {
+        return calendar.periodOf(stampMs - ClickRules.VERDICT_REACH_MS) + 1;
     }
 
     public Saved saved() {
@@ -78,8 +94,7 @@ public final class DecisionChecks {
     }
 
     private void checkNext() {
-        // An older period's rows are leaving the index, and no void can name its clicks.
-        nextPeriod = Math.max(nextPeriod, calendar.periodOf(shard.stampMs() - ClickRules.VERDICT_REACH_MS) + 1);
+        nextPeriod = Math.max(nextPeriod, oldestCheckable(calendar, shard.stampMs()));
         Billed billed = Billed.to(nextPeriod, calendar);
         long startMs = context.loop().elapsedMs();
         CompletableFuture<?> checked = context.shards()

@@ -20,6 +20,7 @@ import java.util.Set;
  * Makes lost locators again. They are a function of the log, so replaying a segment's raw rows into an
  * index that stands just before it gives the same bytes. A result is kept only if its size and checksum are those that
  * the checkpoint names. A mended locator has traces of a leader's mistake, so the replay's takes its place under a new name.
+ * So it does for one that may hold a mistake still, since a recount has yet to check it, and will check the replay's instead.
  */
 final class IndexRestorer {
     private final SegmentedIdIndex.Settings settings;
@@ -28,6 +29,7 @@ final class IndexRestorer {
     private final IndexState state;
     private final List<Segment> segments;
     private final Set<FileRef> wanted;
+    private final long uncheckedFromMs;
     private final Set<FileRef> foundDamaged = new HashSet<>();
     private final Map<FileRef, FileRef> replacements = new HashMap<>();
 
@@ -36,7 +38,9 @@ final class IndexRestorer {
             FileStore store,
             ArchivedRows archive,
             byte[] state,
-            List<FileRef> lost) {
+            List<FileRef> lost,
+            long uncheckedFromMs) {
+        this.uncheckedFromMs = uncheckedFromMs;
         this.settings = settings;
         this.store = store;
         this.archive = archive;
@@ -91,7 +95,7 @@ final class IndexRestorer {
                 if (wanted.remove(written.files().getLast())) {
                     scratch.publish(written.files().getLast());
                 }
-                replaceIfMended(number, written, scratch);
+                replaceIfExcused(number, written, scratch);
                 index.checkpointSaved(written);
             }
         } catch (DamagedFileException damage) {
@@ -104,12 +108,12 @@ final class IndexRestorer {
         }
     }
 
-    private void replaceIfMended(long number, IdCheckpoint replayed, FileStore scratch) {
+    private void replaceIfExcused(long number, IdCheckpoint replayed, FileStore scratch) {
         long place = number - state.borders().firstKept();
         if (place >= 0) {
             Segment segment = segments.get((int) place);
             FileRef lost = segment.writeLocator();
-            if (segment.isMended() && isWanted(segment)) {
+            if (isWanted(segment) && (segment.isMended() || segment.info().lastStampMs() >= uncheckedFromMs)) {
                 Segment right = IndexState.decode(replayed.state(), scratch, archive)
                         .segments()
                         .getLast();

@@ -104,8 +104,8 @@ public final class SegmentedIdIndex implements IdIndex {
 
         @Override
         public Restored restore(
-                ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
-            return new IndexRestorer(settings(spec), files, archive, state, lost).restore();
+                ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost, long uncheckedFromMs) {
+            return new IndexRestorer(settings(spec), files, archive, state, lost, uncheckedFromMs).restore();
         }
 
         private Settings settings(ClusterSpec spec) {

@@ -8,6 +8,7 @@ import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IndexRestorerTest {
     private final CheckedIndex checked = new CheckedIndex(CheckedIndex.settings(150, 1 << 30));
+    private long uncheckedFromMs = Long.MAX_VALUE;
 
     /** Past 62 days, the oldest locators and the id that is sent all along depend on segments that are gone. */
     @ParameterizedTest
@@ -83,6 +85,29 @@ class IndexRestorerTest {
         checked.append(new RandomTraffic(new Random(seed)).batch(500, checked.nowMs));
     }
 
+    @Test
+    void takesAReplayThatDiffersOnlyWhereARecountWillCheckIt() throws Exception {
+        IdCheckpoint checkpoint = fill(new Random(7), 3);
+        IndexState right = IndexState.decode(checkpoint.state(), checked.files, checked.archive);
+        List<Segment> segments = new ArrayList<>(right.segments());
+        Segment segment = segments.get(20);
+        FileRef file = segment.writeLocator();
+        FileRef other = new FileRef(file.name(), file.sizeBytes(), file.crc32c() + 1);
+        segments.set(20, new Segment(checked.files, checked.archive, segment.info(), segment.newIds(), other));
+        IdCheckpoint differing = new IndexState(right.borders(), right.nextPosition(), segments).write();
+        List<FileRef> lost = lose(differing, _ -> true);
+
+        uncheckedFromMs = segment.info().lastStampMs() + 1;
+        assertEquals(Map.of(), restore(differing, lost).replacements());
+        assertFalse(checked.files.exists(file.name()));
+
+        uncheckedFromMs = segment.info().lastStampMs();
+        IdIndex.Restored restored = restore(differing, lost);
+        assertEquals(List.of(other), List.copyOf(restored.replacements().keySet()));
+        checked.reopen(new IdCheckpoint(restored.state(), IndexState.files(restored.state())));
+        checked.checkAllIds();
+    }
+
     private IdCheckpoint fill(Random random, int days) throws Exception {
         RandomTraffic traffic = new RandomTraffic(random);
         int steps = 400;
@@ -106,7 +131,7 @@ class IndexRestorerTest {
     }
 
     private IdIndex.Restored restore(IdCheckpoint checkpoint, List<FileRef> lost) {
-        return new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost).restore();
+        return new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost, uncheckedFromMs).restore();
     }
 
     private Map<String, byte[]> contents() {

@@ -42,8 +42,10 @@ public interface IdIndex extends AutoCloseable {
         /**
          * Writes lost files of a checkpoint again from the archive. No index may be open on the store.
          * It blocks, and skips the files that are not the index's and those that it has no source for.
+         *
+         * @param uncheckedFromMs the decisions of segments that reach this stamp have yet to be compared with a recount
          */
-        Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
+        Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost, long uncheckedFromMs);
     }
 
     /** The state to go on from. It names these other files in place of those that can't be made byte for byte. */
