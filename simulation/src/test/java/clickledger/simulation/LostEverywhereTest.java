@@ -130,7 +130,8 @@ class LostEverywhereTest {
             inspector.await(SHARD, member, new AfterCheck<>(day, new ReadClickStatus()), _ -> true);
         }
         for (int i = 0; i < CLICKS; i++) {
-            assertStored("c" + i, i % 2 == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID, i % 2 == 0 ? null : clickedMs);
+            assertStored(
+                    "c" + i, i % 2 == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID, i % 2 == 0 ? null : clickedMs);
         }
         assertThat(sealedClicks(day + 1)).isZero();
         awaitHealth();

@@ -16,7 +16,6 @@ import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.simulation.world.Interposer;
 import clickledger.support.EmbeddedCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +33,6 @@ class RestoredClickTest {
     private volatile boolean errs;
 
     @Test
-    @KnownIssue(failsWith = "the entry that the restored click leads to")
     void itLeadsToTheEntryThatCountedIt(@TempDir Path folder) throws IOException {
         try (EmbeddedCluster cluster = new EmbeddedCluster(
                 folder,
@@ -73,6 +71,10 @@ class RestoredClickTest {
             assertThat(entry.required("reason").asString())
                     .as("the entry that the restored click leads to")
                     .isEqualTo("recount");
+            assertThat(client.get("/v1/explain?click_id=counted")
+                            .at("/changes/0/entry/reason")
+                            .asString())
+                    .isEqualTo("on_time");
         }
     }
 

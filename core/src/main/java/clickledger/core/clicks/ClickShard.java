@@ -72,8 +72,10 @@ public final class ClickShard implements Replica {
         public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
             SoundCopies sound = new SoundCopies(files, archive, spec.calendar(), saved.archive(), lost);
-            long uncheckedFromMs = DecisionChecks.uncheckedFromMs(spec, saved.checks(), saved.machine().stampMs());
-            IdIndex.Restored index = ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost, uncheckedFromMs);
+            long uncheckedFromMs = DecisionChecks.uncheckedFromMs(
+                    spec, saved.checks(), saved.machine().stampMs());
+            IdIndex.Restored index =
+                    ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost, uncheckedFromMs);
             VerdictStore.Rebuilt histories = rebuildHistories(spec, files, sound, saved, lost);
             Map<FileRef, FileRef> replacements = new HashMap<>(index.replacements());
             replacements.putAll(histories.replacements());

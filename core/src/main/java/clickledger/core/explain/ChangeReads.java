@@ -45,6 +45,8 @@ public final class ChangeReads {
     @Format("explain.read-changes")
     public record ReadChanges(String clickId, @Nullable Long eventTimeMs) implements Request<ClickChanges> {}
 
+    /** The click is {@code restored} if the replica took it for a duplicate, until a recount told it otherwise. */
     @Format("explain.click-changes")
-    public record ClickChanges(List<Change> changes) {}
+    public record ClickChanges(
+            List<Change> changes, @Since(2) boolean restored) {}
 }

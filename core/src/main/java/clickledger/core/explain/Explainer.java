@@ -10,6 +10,7 @@ import clickledger.core.explain.ChangeReads.ReadChanges;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ChangeReads}, each from one moment of the shard and off the loop. */
@@ -44,7 +45,14 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                             ChangeFinder finder = finder();
                             ClickKey key = new ClickKey(
                                     request.clickId(), told.attempt().eventTimeMs());
-                            return context.loop().query(() -> new ClickChanges(finder.ofClick(key)));
+                            boolean tellsRestored = context.formatVersion() >= 2;
+                            return context.loop().query(() -> {
+                                List<Change> changes = finder.ofClick(key);
+                                long position = changes.getFirst().position();
+                                return new ClickChanges(
+                                        changes,
+                                        tellsRestored && finder.history().wasRestored(key.clickId(), position));
+                            });
                         },
                         context.loop());
     }

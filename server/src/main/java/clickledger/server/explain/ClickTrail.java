@@ -52,8 +52,15 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
         return node.ask(shard, new ChangeReads.ReadChanges(clickId, eventTimeMs))
                 .thenCompose(found -> seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
                         .thenCompose(open -> {
-                            Attempt click = found.changes().getFirst().click();
-                            return Futures.each(found.changes(), change -> billed(change, shard, open.period()))
+                            Change counted = found.changes().getFirst();
+                            Attempt click = counted.click();
+                            return Futures.each(
+                                            found.changes(),
+                                            change -> billed(
+                                                    change,
+                                                    found.restored() && change.equals(counted),
+                                                    shard,
+                                                    open.period()))
                                     .thenApply(changes -> new ExplainedClick(
                                             clickId,
                                             new Id(click.advertiserId()),
@@ -63,7 +70,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                         }));
     }
 
-    private CompletableFuture<BilledChange> billed(Change change, ShardId shard, int oldestUnsealed) {
+    private CompletableFuture<BilledChange> billed(Change change, boolean restored, ShardId shard, int oldestUnsealed) {
         Attempt click = change.click();
         int minute = (int) (click.eventTimeMs() / ClickRules.WINDOW_MS);
         boolean sealed = change.billingPeriod() < oldestUnsealed;
@@ -80,7 +87,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                 shard.index(),
                                 change.position(),
                                 change.turn()))
-                .thenCompose(at -> entryOf(change, at)
+                .thenCompose(at -> entryOf(change, restored, at)
                         .thenCombine(
                                 invoice,
                                 (entry, billedOn) -> new BilledChange(
@@ -92,12 +99,15 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                         billedOn.orElse(null))));
     }
 
-    /** A change that its publish lacks was missed by the fast path, and is billed by the recount's entry. */
-    private CompletableFuture<Optional<LedgerEntry>> entryOf(Change change, EntryReads.EntriesAt at) {
+    /**
+     * A change that the fast path missed is billed by the recount's entry. There is none if only this replica missed it, or if
+     * another mistake in the window made up for it.
+     */
+    private CompletableFuture<Optional<LedgerEntry>> entryOf(Change change, boolean restored, EntryReads.EntriesAt at) {
         Optional<LedgerEntry> published = change.entryAmong(at.entries());
-        return published.isPresent() || !at.published()
+        return (published.isPresent() && !restored) || !at.published()
                 ? CompletableFuture.completedFuture(published)
-                : recountOf(change, Page.first(ENTRIES_A_PAGE));
+                : recountOf(change, Page.first(ENTRIES_A_PAGE)).thenApply(recount -> recount.or(() -> published));
     }
 
     private CompletableFuture<Optional<LedgerEntry>> recountOf(Change change, Page page) {

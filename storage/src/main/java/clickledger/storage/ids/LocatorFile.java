@@ -180,6 +180,18 @@ final class LocatorFile implements Locator {
         }
     }
 
+    /**
+     * Whether this row was stored as the duplicate of an attempt in an earlier segment, as every false duplicate is. That gives an
+     * id's first valid attempt here a move, which a mend keeps.
+     */
+    boolean cameWithMove(long hash, int row) {
+        LongArrayList segmentsBack = new LongArrayList();
+        clickRows(hash, new LongArrayList(), segmentsBack);
+        return !segmentsBack.isEmpty()
+                && matches(new long[] {hash}, false).stream()
+                        .noneMatch(match -> match.row() < row && match.decision() != Decision.INVALID);
+    }
+
     @Override
     public List<Match> matches(long[] hashes, boolean clicksOnly) {
         List<Match> matches = new ArrayList<>();

@@ -162,6 +162,16 @@ final class SegmentHistory implements IdHistory {
     }
 
     @Override
+    public boolean wasRestored(String clickId, long position) {
+        int index = indexOf(position);
+        return index >= 0
+                && index < rolled.size()
+                && rolled.get(index).isMended()
+                && locatorFile(index).cameWithMove(hashOf(clickId), (int)
+                        (position - info(index).firstPosition()));
+    }
+
+    @Override
     public Map<Long, VerdictRow> verdictsAt(Collection<Long> positions) {
         Map<Long, VerdictRow> found = new HashMap<>();
         Map<Integer, List<Long>> bySegment = positions.stream().sorted().collect(groupingBy(this::indexOf));

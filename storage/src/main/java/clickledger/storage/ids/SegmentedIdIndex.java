@@ -104,7 +104,12 @@ public final class SegmentedIdIndex implements IdIndex {
 
         @Override
         public Restored restore(
-                ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost, long uncheckedFromMs) {
+                ClusterSpec spec,
+                FileStore files,
+                ArchivedRows archive,
+                byte[] state,
+                List<FileRef> lost,
+                long uncheckedFromMs) {
             return new IndexRestorer(settings(spec), files, archive, state, lost, uncheckedFromMs).restore();
         }
 

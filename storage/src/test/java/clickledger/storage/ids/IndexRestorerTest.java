@@ -131,7 +131,9 @@ class IndexRestorerTest {
     }
 
     private IdIndex.Restored restore(IdCheckpoint checkpoint, List<FileRef> lost) {
-        return new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost, uncheckedFromMs).restore();
+        return new IndexRestorer(
+                        checked.settings, checked.files, checked.archive, checkpoint.state(), lost, uncheckedFromMs)
+                .restore();
     }
 
     private Map<String, byte[]> contents() {

@@ -32,6 +32,9 @@ public interface IdHistory {
     @Nullable
     StoredAttempt clickOf(StoredAttempt duplicate);
 
+    /** Whether this replica took the click at this position for a duplicate until a mend, as far as it can still tell. */
+    boolean wasRestored(String clickId, long position);
+
     /** The verdicts at these positions, as far as they are still kept. */
     Map<Long, VerdictRow> verdictsAt(Collection<Long> positions);
 

@@ -45,7 +45,13 @@ public interface IdIndex extends AutoCloseable {
          *
          * @param uncheckedFromMs the decisions of segments that reach this stamp have yet to be compared with a recount
          */
-        Restored restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost, long uncheckedFromMs);
+        Restored restore(
+                ClusterSpec spec,
+                FileStore files,
+                ArchivedRows archive,
+                byte[] state,
+                List<FileRef> lost,
+                long uncheckedFromMs);
     }
 
     /** The state to go on from. It names these other files in place of those that can't be made byte for byte. */
