@@ -17,6 +17,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -39,7 +40,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         // The clock is part of the heartbeats that tell who votes, so it comes first.
         AtomicReference<Function<ShardId, List<Integer>>> voters = new AtomicReference<>(_ -> List.of());
         NodeClock clock =
-                openClock(config, machine, roster, () -> roster.current().quorum(voters.get()));
+                openClock(config, machine, roster, () -> roster.current().quorum(Objects.requireNonNull(voters.get())));
         Peers peers = new Peers(transport, roster.directory(), clock, machine);
         Router router = new Router(transport, peers, machine.loop());
         voters.set(router::votingNodes);
