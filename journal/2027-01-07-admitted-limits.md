@@ -22,7 +22,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | W5 | A wrong ledger leader is believed for 10 s | fixed | A view is shown once a second replica has made it, also with one of three down. `BelievedLeaderTest.anEntryThatAWrongLedgerLeaderHasShownStays`; believed-leader. Left: a leader that no other replica serves within 3 s of. |
 | W6 | Derived state that is not checked | fixed in part | A batch's number, time, end and changes are seconded before delivery, and a checksum guards the first three to the ledger's replicas. `aWrongTimeInABatchDoesNotMoveTheWatermark`; believed-leader. Not reproduced or worked on: the leader's sums, batches from a checkpoint, the note of delivered batches, recent answers and small rankings. |
 | W7 | A crash before `outvoted` is written | fixed in part | It needs a wrong stored checkpoint, and so only W1's rest or W8's. The crash before `outvoted` is written was not reproduced or closed. |
-| W8 | The weakness of CRC-32C | fixed in part | Reproduced with a verdict run whose peers had restarted; they now read the file for its second checksum. `SpreadingStateTest.aWrongFileWithTheRightCrc...`; disguised-file. Left: a writer that stops or is copied in the seconds before the answers. |
+| W8 | The weakness of CRC-32C | fixed in part | Reproduced with a verdict run whose peers had restarted; they now read the file for its second checksum. `SpreadingStateTest.aWrongFileWithTheRightCrc...`; disguised-file. They confirm no state meanwhile. Left: a peer that has merged the file away since its restart, or can't read it. |
 | W9 | Wrong verdicts that are not mended | fixed in part | Verdicts that change no digest are judged again: `UnseenVerdictsTest`; [wrong-void-that-cancels](2027-01-07-wrong-void-that-cancels.md). The bounds on age and size stay. |
 | W10 | Unexplained differences from the recount | open | Not seen in about 1,100 whole-system schedules, too few to show anything. |
 | W11 | `status` blames clocks | fixed | See [starting-clock-blamed](2027-01-07-starting-clock-blamed.md). |
@@ -38,12 +38,12 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | H5 | An id with millions of rows | fixed | `PeriodRecountTest.norWhenThatIdIsVoided` passes with 3 million times in 128 MiB and no spill. An id's distinct verdicts must still fit. [stuck-sender-and-a-void](2027-01-07-stuck-sender-and-a-void.md) |
 | H6 | No seal under load | fixed | Probably the recount's nice value ([seal-on-a-busy-machine](2027-01-07-seal-on-a-busy-machine.md)). Saturated nodes with 2 cores sealed, and so did a recount that was slowed to over 20 minutes; not repeated on separate machines. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | H7 | A page that is damaged everywhere | fixed | Only the gateway's message that needs the file is refused, after one stop; shown before and after on three nodes. `ClickLeaderTest`; [page-damaged-everywhere](2027-01-07-page-damaged-everywhere.md) |
-| H8 | A verdict run that is lost everywhere | fixed in part | Verdict runs were already made again (`LostEverywhereTest`; the replay is still untimed at full size). Mended locators now are too. A wrong locator that is lost everywhere before its mend stays, with a @KnownIssue test and no attempt. derived-files-lost-everywhere; the lead on cold runs: publish-reads-cold-runs |
+| H8 | A verdict run that is lost everywhere | fixed | Verdict runs were already made again (`LostEverywhereTest`; the replay is still untimed at full size). Locators that are mended, or have yet to be checked, now are too. A wrong one whose check gave up is still refused. [derived-files-lost-everywhere](2027-01-07-derived-files-lost-everywhere.md) |
 | H9 | A leader with slow reads | fixed | See [stuck-leader](2027-01-07-stuck-leader.md). |
 | H10 | A silent data connection | fixed | See [silent-connections](2027-01-07-silent-connections.md). |
 | H11 | Background threads stall a node | open | Not provoked; at saturation no collection stopped a node for over 0.31 s. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | H12 | A part that can't be opened | fixed | Shown on three real nodes with a manifest of mode 000, and passed there after the fix. `ReplicaScrubTest`; [part-that-may-not-be-opened](2027-01-07-part-that-may-not-be-opened.md) |
-| H13 | A founder is lost before the founding | fixed | One founder draws up the whole list once all answer together. `FoundingTest`; [founder-lost-before-the-founding](2027-01-07-founder-lost-before-the-founding.md) |
+| H13 | A founder is lost before the founding | fixed | One founder draws up the whole list once all answer together. `FoundingTest`; [founder-lost-before-the-founding](2027-01-07-founder-lost-before-the-founding.md), [founders-with-new-data-folders](2027-01-07-founders-with-new-data-folders.md) |
 | H14 | Fifteen minutes of `retry` after a stop | product rule | The wait keeps one bad time server from sealing the future, and `clock --confirm` ends it. |
 | H15 | Network threads as the bottleneck | speed or feature | By reading; not run again. A request that waits in a socket is not yet confirmed, so only time is lost. A refusal costs those threads half of what taking it does, so it would not shorten the wait for long. More nodes do. [lean-gateway](2027-01-06-lean-gateway.md) |
 | H16 | Slow work on the click loop | speed or feature | By reading; not reproduced. Both are reads that end, the void's after 0.4 s by arithmetic. A task that holds the loop for 1.5 s moves the lead, and so does a disk with [slow reads](2027-01-07-slow-reads-keep-the-lead.md). |
@@ -57,7 +57,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | S6 | No encryption, and a short key | speed or feature | Encryption would be a feature. The key's length was not worked on. |
 | S7 | What one export can't prove | fixed | Page indexes: reproduced and refused (`SealAndAuditTest.refusesAPageIndex`; forged-page-index). No fix is possible for the rest, as before. |
 | S8 | 100,000 tokens | fixed | See [limit-of-tokens](2027-01-07-limit-of-tokens.md). |
-| O1 | Changes that can't be explained | open | Netting is fixed, and causes past 62 days are the product's rule. The restored click's entry is reproduced by `RestoredClickTest`; no fix tried. |
+| O1 | Changes that can't be explained | fixed | Netting is fixed, and causes past 62 days are the product's rule. A restored click leads to the recount's entry: `RestoredClickTest`; [restored-clicks-entry](2027-01-07-restored-clicks-entry.md). |
 | O2 | Promises that other rows contradict | open | The promises point to the known issues, which is no fix. |
 | O3 | Gaps of over 2 s | open | At 250,000 attempts a second a kill cost 0.44 to 0.47 s, as with 62b83da. The gaps at full load on separate machines were not reproduced. [sick-node-runs](2027-01-07-sick-node-runs.md) |
 | O4 | Slow rebuilds at saturation | speed or feature | Not measured again, so the cause is still unknown. docs/internals/fault-tests.md now states it. |
@@ -69,7 +69,7 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | T1 | `WrongStateTest` skips audits | fixed | Amid faults `WrongStateTest` runs `MendAudit` again, and asks that the mend is told unless that replica started again first. CI still runs 2 seeds a plant; seeds move with every commit, so scripted cases are pinned instead. |
 | T2 | The simulation keeps marks | fixed | `ForkTest.afterAPowerCutTookTheMarksOfAnOldDisk` runs the case that was taken out, and demands every click and exact seals. `SimulationTest` still keeps a mark, as it demands one history; `IdentitySchedule` is unchanged. |
 | T3 | Totals below zero are excused | attempt failed | Without the excuse 32 of 160 seeds of `WrongDecisionTest` fail, so it stays. As W4. |
-| T4 | `MendAudit` excuses mends | fixed in part | `WrongDecisionTest` now excuses only the replica with the fault, or one that starts from a state that no unexcused replica saved; 100 seeds pass. `MendAudit`'s excuse after damage is unchanged: a version narrowed to the damaged shards and the time of the damage passed 250 schedules, but there was no time to land it. |
+| T4 | `MendAudit` excuses mends | fixed | `WrongDecisionTest` excuses only the replica with the fault, or one that starts from a state that no unexcused replica saved. `MendAudit` excuses only a damaged shard, until 2 s after its disk is sound. [loosened-simulation](2027-01-07-loosened-simulation.md) |
 | T5 | Failures after a bad disk are excused | fixed | Excuses end once the disk is sound; full and faltering disks no longer lift the check of checkpoints. [loosened-simulation](2027-01-07-loosened-simulation.md) |
 | T6 | Carried files are not awaited | fixed | Named carried files were awaited with their checkpoint; the audit now also awaits those named later. Same file. |
 | T7 | `ENTRIES_EQUAL_RECOUNT` was loosened | fixed | `EntriesNeverChange` is byte for byte as before b3d754f. `NettedVerdictsTest`; [netted-verdicts](2027-01-07-netted-verdicts.md) |

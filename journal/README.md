@@ -118,6 +118,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
 - [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
+- [A late copy of a wrong archive file replaces a checked one (open)](2027-01-07-late-copy.md)
 - [An answered change of the nodes was made again, and undid a newer one](2027-01-07-late-roster-change.md)
 - [Rows below a later CSV header were read by the old columns](2027-01-07-later-header-taken-for-a-row.md)
 - [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
@@ -154,7 +155,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A shard stalled for the vote of a log that was set aside (H3)](2027-01-07-newcomer-needed.md)
 - [No alert covered an expired certificate or an absent cold disk](2027-01-07-no-alert-for-certificate-or-cold-disk.md)
 - [The runbook for lost disks had no folder for a replaced or added node](2027-01-07-no-folder-for-a-lost-machine.md)
-- [Two waits for an added node that has yet to run (open)](2027-01-07-nodes-that-have-yet-to-come.md)
+- [Two waits for an added node that has yet to run](2027-01-07-nodes-that-have-yet-to-come.md)
 - [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
 - [An old `clock` file won over a newer one](2027-01-07-old-clock-file-wins.md)
 - [An old disk that no mark shows (L5, D8, T2)](2027-01-07-old-disk-that-no-mark-shows.md)
@@ -190,6 +191,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A click that was sent once and rejected is counted](2027-01-07-rejected-click-is-counted.md)
 - [A missing archive file left the status when its day was closed](2027-01-07-relisted-file.md)
 - [The rule on zones refused a removal of several nodes halfway](2027-01-07-removal-refused-halfway.md)
+- [A removed local node ran on after `nodes wait`](2027-01-07-removed-local-node-runs-on.md)
 - [A repair at a start was told to nobody (K61)](2027-01-07-repair-at-start-is-silent.md)
 - [A repeat withdrew the void that its first sending gave](2027-01-07-repeat-retracts-its-own-void.md)
 - [`void --retract` of one click reinstated an earlier click with its id](2027-01-07-repeat-taken-for-a-void.md)
@@ -207,12 +209,13 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A restore needed room for all cold files on the data disk](2027-01-07-restore-needs-room-for-cold-files.md)
 - [`restore --dir` could not be repeated (K47)](2027-01-07-restore-repeats.md)
 - [A restore revived revoked tokens in silence (S3)](2027-01-07-restore-revives-tokens.md)
-- [A restored click can lead to an entry that lacks it (O1, open)](2027-01-07-restored-clicks-entry.md)
+- [A restored click led to an entry that lacks it (O1)](2027-01-07-restored-clicks-entry.md)
 - [A restored rule kept voids of bursts that its snapshot lacked (W14)](2027-01-07-restored-rule-keeps-voids.md)
 - [`void --retract` left the clicks of a mended file void](2027-01-07-retracting-a-mended-file.md)
 - [`void --retract` exited with 0 and left a file's second voids](2027-01-07-retraction-after-a-second-look.md)
 - [A retraction withdrew another file's voids (K75, M4)](2027-01-07-retraction-by-bare-name.md)
 - [`void --retract` succeeded, and the click stayed void](2027-01-07-retraction-of-a-void-with-no-click.md)
+- [`void --retract` succeeded while the file's void stood on an old click](2027-01-07-retraction-of-an-old-click.md)
 - [`void --retract` reinstated an earlier click with the row's id](2027-01-07-retraction-of-another-click.md)
 - [A few retried clicks pulled the cluster into the future (K10)](2027-01-07-retried-clicks-pull.md)
 - [A passing refusal restarted a rule's review](2027-01-07-review-restarts.md)
@@ -246,6 +249,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [One silent connection ended `feed --follow`](2027-01-07-silent-read-is-never-repeated.md)
 - [After a proxy's 413, a silent shard held up the other shards' items](2027-01-07-silent-shard-holds-up-parts.md)
 - [A silent shard passed for a busy one again and again](2027-01-07-silent-shard-passes-for-busy.md)
+- [A ledger follower that skipped a batch stood still unnoticed](2027-01-07-skipped-batch.md)
 - [A follower with slow reads delayed the archive](2027-01-07-slow-checker.md)
 - [A long answer could never be read over a slow link](2027-01-07-slow-download.md)
 - [`feed` stored nothing over a link of 512 kbit/s](2027-01-07-slow-reader-cut-off.md)
@@ -274,6 +278,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The systemd unit didn't wait for other disks, and an upgrade dropped their paths](2027-01-07-unit-and-other-disks.md)
 - [Checks of `verify` that no test missed (T13)](2027-01-07-untested-refusals-of-verify.md)
 - [Past 200 verdicts, a void's cause could be another click](2027-01-07-untold-void-names-another-click.md)
+- [Two demands of `WrongStateTest` that a sound system could not meet](2027-01-07-untold-wrong-files.md)
 - [`void` dropped a vendor's rows whose status was `duplicate`](2027-01-07-vendors-duplicates-dropped.md)
 - [`verify` failed a sound export after a change of the zone's rules (O8)](2027-01-07-verify-after-a-change-of-law.md)
 - [Just after its 62nd day, a voided click was told as not void](2027-01-07-void-click-told-as-billable.md)
