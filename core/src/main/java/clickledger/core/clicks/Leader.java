@@ -266,14 +266,23 @@ final class Leader {
         boolean writesVersion2 = context.formatVersion() >= 2;
         VerdictScreen screen =
                 new VerdictScreen(request, isUndone, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
-        CompletableFuture<Stored> answer = CompletableFuture.allOf(
-                        logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
-                        logIf(!screen.misses().isEmpty(), new ClickEntry.Misses(screen.misses())))
-                .thenCompose(_ -> {
-                    CompletableFuture<Stored> stored = new CompletableFuture<>();
-                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
-                    return stored;
-                });
+        boolean hasMisses = !screen.misses().isEmpty();
+        CompletableFuture<?> turnsBegun =
+                logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns());
+        CompletableFuture<Stored> answer = logIf(hasMisses, new ClickEntry.Misses(screen.misses()))
+                .thenCompose(_ -> turnsBegun
+                        .thenCompose(_ -> {
+                            CompletableFuture<Stored> stored = new CompletableFuture<>();
+                            enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
+                            return stored;
+                        })
+                        .exceptionally(failure -> {
+                            // The misses are in the log, and any other code would say that nothing is.
+                            Refusal refusal = Refusal.of(failure);
+                            throw hasMisses
+                                    ? new Refusal(Refusal.Code.UNKNOWN, String.valueOf(refusal.getMessage()))
+                                    : refusal;
+                        }));
         queuedWaits.add(screen.waits(), answer);
         return answer.thenApply(screen::answer);
     }

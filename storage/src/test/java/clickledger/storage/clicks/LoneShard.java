@@ -60,6 +60,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     /** While set, proposals get this in place of an outcome and are not stored. */
     CompletableFuture<Object> proposalResult;
 
+    /** Runs between a proposal's entry and its outcome. */
+    Runnable afterApply = () -> {};
+
     /** Answers what it asks of any leader but a ledger shard's. */
     Function<Request<?>, CompletableFuture<?>> leaders = _ -> noPeer();
 
@@ -211,7 +214,15 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     @Override
     public CompletableFuture<Object> propose(byte[] entry) {
-        return proposalResult != null ? proposalResult : CompletableFuture.supplyAsync(() -> apply(entry), loop);
+        return proposalResult != null
+                ? proposalResult
+                : CompletableFuture.supplyAsync(
+                        () -> {
+                            Object outcome = apply(entry);
+                            afterApply.run();
+                            return outcome;
+                        },
+                        loop);
     }
 
     @Override

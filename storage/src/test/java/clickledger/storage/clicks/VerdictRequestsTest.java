@@ -11,6 +11,7 @@ import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.retractionOf;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.StoreVerdicts;
@@ -20,11 +21,13 @@ import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,35 @@ class VerdictRequestsTest {
         assertThat(shard.store(retraction.verdict())).containsExactly(ACCEPTED);
         assertThat(store(shard, List.of(retraction))).containsExactly(DUPLICATE);
         assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aRequestWhoseMissWasLoggedIsNotSaidToBeUnstored() {
+        LoneShard shard = withTwoClicksOfOneId();
+        Item retraction = new Item(retractionOf("v", REUSED), true);
+        shard.store(voidOf("other", REUSED, START_MS));
+        int entries = shard.log.size();
+        shard.afterApply = () -> shard.lead(false);
+
+        Refusal refusal = catchThrowableOfType(Refusal.class, () -> store(shard, List.of(retraction)));
+
+        assertThat(shard.log).hasSize(entries + 1);
+        shard.afterApply = () -> {};
+        shard.lead(true);
+        assertThat(shard.store(voidOf("v", REUSED, LATER_MS))).containsExactly(ACCEPTED);
+        assertThat(store(shard, List.of(retraction))).as("the miss counts").containsExactly(UNMATCHED);
+        assertThat(refusal.code()).isEqualTo(Refusal.Code.UNKNOWN);
+    }
+
+    @Test
+    void aRequestWhoseMissWasRefusedIsSaidToBeUnstored() {
+        LoneShard shard = withTwoClicksOfOneId();
+        shard.proposalResult = CompletableFuture.failedFuture(new Refusal(Refusal.Code.NOT_LEADER, "deposed"));
+
+        Refusal refusal = catchThrowableOfType(
+                Refusal.class, () -> store(shard, List.of(new Item(retractionOf("v", REUSED), true))));
+
+        assertThat(refusal.code()).isEqualTo(Refusal.Code.NOT_LEADER);
     }
 
     @Test
