@@ -11,10 +11,10 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The copies of a leader's wrong archive file are so slow that another voter's file of that name is listed first. */
@@ -25,10 +25,20 @@ class LateCopyTest {
     private final List<Runnable> slowCopies = new ArrayList<>();
     private final List<FileRef> wrong = new ArrayList<>();
     private boolean isChecked;
+    private boolean requestsAreSlow;
 
     @Test
-    @KnownIssue(failsWith = "a sound replica has the wrong file")
     void aLateCopyOfAWrongFileReplacesNoCheckedOne() {
+        releaseCopiesAfterTheCheck(200);
+    }
+
+    @Test
+    void norDoesOneThatStartsBetweenTheCheckAndTheListing() {
+        requestsAreSlow = true;
+        releaseCopiesAfterTheCheck(0);
+    }
+
+    private void releaseCopiesAfterTheCheck(long delayMs) {
         Schedule schedule = new Schedule(
                 0,
                 Setup.small(16, false, 200),
@@ -39,7 +49,7 @@ class LateCopyTest {
         trigger.arm(world);
         schedule.clickAds(20);
         assertThat(world.scheduler().runUntil(() -> isChecked, 15_000)).isTrue();
-        world.scheduler().runFor(200);
+        world.scheduler().runFor(delayMs);
         assertThat(slowCopies).hasSize(2);
         List<Member> sound = world.group(CLICKS).members().stream()
                 .filter(member -> !member.equals(trigger.victim()))
@@ -58,6 +68,9 @@ class LateCopyTest {
     private Replica takingNoCopyIfWrong(ReplicaContext context, Replica real) {
         return Interposer.wrap(Replica.class, real, "handle", (request, handle) -> {
             isChecked |= request instanceof CheckSegment;
+            if (requestsAreSlow && request instanceof CopySegment copy && isVictim(copy.fromNode())) {
+                return heldBack(context, copy.segment().attempts().ref(), () -> handle.apply(request));
+            }
             return request instanceof CopySegment && isVictim(context.node())
                     ? new CompletableFuture<>()
                     : handle.apply(request);
@@ -75,11 +88,15 @@ class LateCopyTest {
             if (!isVictim((int) arguments[0]) || slowCopies.size() == 2) {
                 return call.get();
             }
-            wrong.add((FileRef) arguments[1]);
-            CompletableFuture<Void> released = new CompletableFuture<>();
-            slowCopies.add(() -> context.loop().execute(() -> released.complete(null)));
-            return released.thenCompose(_ -> (CompletableFuture<?>) call.get());
+            return heldBack(context, (FileRef) arguments[1], call);
         });
+    }
+
+    private CompletableFuture<?> heldBack(ReplicaContext context, FileRef file, Supplier<Object> copy) {
+        wrong.add(file);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        slowCopies.add(() -> context.loop().execute(() -> released.complete(null)));
+        return released.thenCompose(_ -> (CompletableFuture<?>) copy.get());
     }
 
     private boolean isVictim(int node) {

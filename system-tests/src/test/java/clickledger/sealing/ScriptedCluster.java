@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A real control replica among scripted shards. Each node's recount and ledger bill one window with a set figure. */
 class ScriptedCluster implements ReplicaContext, Shards {
@@ -177,7 +178,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
     }
 
     @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
+    public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         throw new AssertionError("the control shard has no files");
     }
 

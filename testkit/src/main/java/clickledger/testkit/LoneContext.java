@@ -14,6 +14,7 @@ import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The world of a shard's only replica, on node 1. The test supplies its log and its checkpoints. */
 public abstract class LoneContext<F extends FileStore> implements ReplicaContext {
@@ -67,7 +68,7 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     }
 
     @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
+    public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         return noPeer();
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -54,12 +55,12 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     /** The file appears only if it arrives whole and right. If the source is at fault, this fails with a {@link Refusal}. */
-    CompletableFuture<Done> copy(int node, FileRef file) {
+    CompletableFuture<Done> copy(int node, FileRef file, BooleanSupplier mayStore) {
         NodeLoop loop = services.loop();
         return loop.blocking(() -> create(file.name())).thenCompose(sink -> {
             Download download = new Download(node, file, sink);
             CompletableFuture<Done> copied =
-                    Steps.repeat(download::isUnfinished, download::nextChunk).thenCompose(_ -> download.finish());
+                    Steps.repeat(download::isUnfinished, download::nextChunk).thenCompose(_ -> download.finish(mayStore));
             return Steps.andFinally(
                     copied,
                     () -> loop.blocking(() -> {
@@ -212,7 +213,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     private CompletableFuture<Search> tryCopy(int node, FileRef file, Search soFar) {
-        return copy(node, file)
+        return copy(node, file, () -> true)
                 .thenApply(_ -> new Search(true, soFar.lacking(), soFar.away()))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal refusal
                         ? CompletableFuture.completedFuture(soFar.and(node, refusal.code()))
@@ -278,10 +279,13 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                     .thenCompose(pace::apply);
         }
 
-        CompletableFuture<Done> finish() {
+        CompletableFuture<Done> finish(BooleanSupplier mayStore) {
             if ((int) crc.getValue() != file.crc32c()) {
                 services.transport().send(node, new FileSource.Suspect(shard, file.name()));
                 throw new Refusal(Refusal.Code.NOT_FOUND, "node " + node + " has other bytes in " + file.name());
+            }
+            if (!mayStore.getAsBoolean()) {
+                throw new Refusal(Refusal.Code.CONFLICT, "the copy of " + file.name() + " was called off");
             }
             return services.loop().blocking(sink::finish).thenApply(_ -> Done.DONE);
         }

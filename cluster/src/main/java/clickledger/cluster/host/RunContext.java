@@ -18,6 +18,7 @@ import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,10 +138,10 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
 
     /** Not held to {@code copy.rate}: these copies must keep up with the clicks, whatever their rate. */
     @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
+    public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         Pacer pacer = new Pacer(services.loop(), fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
         return run.loop.adopt(Steps.done()
-                .thenComposeAsync(_ -> run.copy(pacer, copier -> copier.copy(node, file)), services.loop()));
+                .thenComposeAsync(_ -> run.copy(pacer, copier -> copier.copy(node, file, mayStore)), services.loop()));
     }
 
     @Override

@@ -9,6 +9,7 @@ import clickledger.core.model.ClusterSpec;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** All that a replica may know of the world. Its futures, and those of {@link #shards}, complete on the loop. */
 public interface ReplicaContext extends Mends {
@@ -77,8 +78,12 @@ public interface ReplicaContext extends Mends {
         return false;
     }
 
-    /** Copies a finished file from a node's replica of this shard into {@link #files}, verified and durable. */
-    CompletableFuture<Done> fetch(int node, FileRef file);
+    /**
+     * Copies a finished file from a node's replica of this shard into {@link #files}, verified and durable.
+     *
+     * @param mayStore asked once, on any thread, when all bytes are here. If it says no, the fetch fails and replaces nothing
+     */
+    CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore);
 
     /** The nodes whose replicas vote now. */
     List<Integer> voters();

@@ -16,6 +16,7 @@ import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Stands between a replica and its host. It makes each effect a step at which the node may crash, and checks what the host promises. */
@@ -138,7 +139,7 @@ final class Observer implements Replica {
             case "propose" -> propose(call);
             case "readBarrier" -> readBarrier(context);
             case "save" -> save(context, (Checkpoint) arguments[0]);
-            case "fetch" -> fetch(context, (int) arguments[0], (FileRef) arguments[1]);
+            case "fetch" -> fetch(context, (int) arguments[0], (FileRef) arguments[1], (BooleanSupplier) arguments[2]);
             default -> call.get();
         });
     }
@@ -173,9 +174,9 @@ final class Observer implements Replica {
         });
     }
 
-    private CompletableFuture<Done> fetch(ReplicaContext context, int node, FileRef file) {
+    private CompletableFuture<Done> fetch(ReplicaContext context, int node, FileRef file, BooleanSupplier mayStore) {
         step(() -> "fetches " + file.name());
-        return context.fetch(node, file).thenApply(done -> {
+        return context.fetch(node, file, mayStore).thenApply(done -> {
             step(() -> "fetched " + file.name());
             return done;
         });

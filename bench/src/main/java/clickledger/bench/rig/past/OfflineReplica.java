@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a shard's logic on the calling thread, with no log, no peer and no timer. */
@@ -191,7 +192,7 @@ final class OfflineReplica implements ReplicaContext, Loop, Shards {
     }
 
     @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
+    public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         return noPeer();
     }
 

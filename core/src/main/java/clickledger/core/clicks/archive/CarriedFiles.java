@@ -204,7 +204,7 @@ public final class CarriedFiles {
         return LocalCopies.shared(
                 copying,
                 file,
-                () -> (fromNode == context.node() ? findHere(file) : context.fetch(fromNode, file)).thenApply(done -> {
+                () -> (fromNode == context.node() ? findHere(file) : context.fetch(fromNode, file, () -> true)).thenApply(done -> {
                     held.add(file);
                     return done;
                 }));

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class LocalCopies implements ArchivedRows {
     /** What this run wrote itself. It serves reads until the listed files are here, which it usually turns out to be. */
     private final Map<Long, ArchivedSegment> written = new ConcurrentHashMap<>();
 
+    /** What this run last copied of each segment that is not held. */
+    private final Map<Long, ArchivedSegment> copied = new HashMap<>();
+
     private final NavigableSet<Long> missing = new TreeSet<>();
     private final Map<Long, Set<String>> looseFiles = new HashMap<>();
 
@@ -45,6 +49,7 @@ final class LocalCopies implements ArchivedRows {
 
     private final Map<Long, CompletableFuture<ArchivedSegment>> writing = new HashMap<>();
     private final Map<ArchivedSegment, CompletableFuture<Done>> copying = new HashMap<>();
+    private final Map<ArchivedSegment, CopyGate> gates = new HashMap<>();
     private final Map<Long, CompletableFuture<ArchivedSegment>> awaited = new HashMap<>();
 
     LocalCopies(ReplicaContext context, ArchiveFormat format, Catalog catalog, LongFunction<RawSegment> rawSegments) {
@@ -79,13 +84,14 @@ final class LocalCopies implements ArchivedRows {
                     .filter(name -> !present.contains(name) && context.files().exists(name))
                     .forEach(present::add);
         }
-        List<FileRef> files = listed.files().stream().map(ArchiveFile::ref).toList();
+        List<FileRef> files = refs(listed).toList();
         boolean sameBytes =
                 files.stream().allMatch(file -> file.equals(arrivals.get(file.name())) && !isBeingReplaced(file));
         if (holdsListed(number) || (present.containsAll(wanted) && sameBytes)) {
             present.forEach(arrivals::remove);
             held.put(number, listed);
             written.remove(number);
+            copied.remove(number);
             missing.remove(number);
             looseFiles.remove(number);
             present.stream().filter(name -> !wanted.contains(name)).forEach(context.files()::delete);
@@ -103,13 +109,20 @@ final class LocalCopies implements ArchivedRows {
 
     /** By a slow copy of a rejected file that has its name. */
     private boolean isBeingReplaced(FileRef file) {
-        return copying.keySet().stream().anyMatch(segment -> clashes(segment, file));
+        return copiesOver(file).anyMatch(gate -> !gate.isCalledOff());
+    }
+
+    /** The copies under way that have other bytes under the file's name. */
+    private Stream<CopyGate> copiesOver(FileRef file) {
+        return gates.entrySet().stream().filter(copy -> clashes(copy.getKey(), file)).map(Map.Entry::getValue);
+    }
+
+    private static boolean clash(ArchivedSegment one, ArchivedSegment other) {
+        return refs(one).anyMatch(file -> clashes(other, file));
     }
 
     private static boolean clashes(ArchivedSegment segment, FileRef file) {
-        return segment.files().stream()
-                .map(ArchiveFile::ref)
-                .anyMatch(other -> other.name().equals(file.name()) && !other.equals(file));
+        return refs(segment).anyMatch(other -> other.name().equals(file.name()) && !other.equals(file));
     }
 
     /** For a file from before a restart, which may be the very one that this replica restarted for. */
@@ -169,26 +182,47 @@ final class LocalCopies implements ArchivedRows {
 
     /** Copies even files that are here already, since nothing has checked an unlisted file after it was written. */
     CompletableFuture<Done> copy(ArchivedSegment segment, int fromNode) {
-        if (holdsListed(segment.number())) {
+        ArchivedSegment listed = catalog.listed(segment.number());
+        if (holdsListed(segment.number()) || (listed != null && clash(listed, segment))) {
             return CompletableFuture.failedFuture(listedAlready(segment.number()));
         }
-        return shared(copying, segment, () -> {
-            CompletableFuture<Done> all = CompletableFuture.completedFuture(Done.DONE);
-            for (ArchiveFile file : segment.files()) {
-                all = all.thenCompose(_ -> context.fetch(fromNode, file.ref())).thenApply(done -> {
-                    arrived(segment.number(), file.ref());
-                    return done;
-                });
+        return shared(copying, segment, () -> startCopy(segment, fromNode));
+    }
+
+    /** An earlier copy of other bytes is called off. It might end after this one was checked, and its source may have stalled. */
+    private CompletableFuture<Done> startCopy(ArchivedSegment segment, int fromNode) {
+        refs(segment).flatMap(this::copiesOver).forEach(CopyGate::callOff);
+        if (refs(segment).anyMatch(this::isBeingReplaced)) {
+            return CompletableFuture.failedFuture(new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "node " + context.node() + " is storing other files of segment " + segment.number()
+                            + " under those names"));
+        }
+        CopyGate gate = new CopyGate();
+        gates.put(segment, gate);
+        CompletableFuture<Done> all = CompletableFuture.completedFuture(Done.DONE);
+        for (ArchiveFile file : segment.files()) {
+            all = all.thenCompose(_ -> context.fetch(fromNode, file.ref(), gate::beginStoring)).thenApply(done -> {
+                gate.stored();
+                arrived(segment.number(), file.ref());
+                return done;
+            });
+        }
+        return all.whenComplete((_, failure) -> {
+            gates.remove(segment);
+            if (failure == null && !holdsListed(segment.number())) {
+                copied.put(segment.number(), segment);
             }
-            return all;
         });
     }
 
-    /** What this run wrote of an unlisted segment, if a copy of these files would put other bytes under one of its names. */
+    /** What this run wrote or copied of an unlisted segment, if a copy of these files would put other bytes under one of its names. */
     Optional<ArchivedSegment> rivalOf(ArchivedSegment segment) {
-        return Optional.ofNullable(written.get(segment.number()))
-                .filter(own -> own.number() >= catalog.listedCount()
-                        && own.files().stream().map(ArchiveFile::ref).anyMatch(file -> clashes(segment, file)));
+        Stream<ArchivedSegment> lastCopy = Stream.ofNullable(copied.get(segment.number()))
+                .filter(copy -> refs(copy).allMatch(file -> file.equals(arrivals.get(file.name()))));
+        return Stream.concat(lastCopy, Stream.ofNullable(written.get(segment.number())))
+                .filter(own -> own.number() >= catalog.listedCount() && clash(own, segment))
+                .findFirst();
     }
 
     boolean wroteItself(ArchivedSegment segment) {
@@ -236,6 +270,7 @@ final class LocalCopies implements ArchivedRows {
     }
 
     private void arrived(long number, FileRef file) {
+        copiesOver(file).forEach(CopyGate::callOff);
         found(number, file.name());
         if (!holdsListed(number)) {
             arrivals.put(file.name(), file);
@@ -260,8 +295,12 @@ final class LocalCopies implements ArchivedRows {
         return looseFiles.computeIfAbsent(number, _ -> new TreeSet<>());
     }
 
+    private static Stream<FileRef> refs(ArchivedSegment segment) {
+        return segment.files().stream().map(ArchiveFile::ref);
+    }
+
     private static List<String> names(ArchivedSegment segment) {
-        return segment.files().stream().map(file -> file.ref().name()).toList();
+        return refs(segment).map(FileRef::name).toList();
     }
 
     /** Joins the work that is under way for the key, or starts it. */

@@ -38,11 +38,17 @@ record SegmentChecks(
     }
 
     /**
-     * A name holds a file's hash, so of two files with one name and other bytes, one is wrong. This replica's lookups read its
-     * own, which a wrong copy must not replace.
+     * A name holds a file's hash, so of two files with one name and other bytes, one is wrong. This replica's lookups read those
+     * that it wrote, and a listing may count on those that it copied. A wrong copy must replace neither.
      */
     CompletableFuture<Done> requireNoSoundRival(ArchivedSegment offered) {
-        return copies.rivalOf(offered)
+        Optional<ArchivedSegment> rival = copies.rivalOf(offered);
+        if (rival.isPresent() && offered.number() >= catalog.rolledCount()) {
+            return CompletableFuture.failedFuture(new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "node " + context.node() + " can't yet check its files of segment " + offered.number()));
+        }
+        return rival
                 .map(own -> check(own).handle((_, failure) -> {
                     if (failure == null) {
                         throw new Refusal(
