@@ -18,6 +18,6 @@ Such a replica can still win an election, which it must if it alone has the last
 **What is left.** A leader that serves keeps its lead while only writes of its files hang. `status` names such a node only once it falls behind.
 
 **A lead that was not followed up by a run.** A rule asks each click shard for the mark of its last row, which is in a cold file once the shard has stored nothing for `retention.hot`. By reading, that can't hang: it is a query, which waits 2 s for a cold disk and is then refused.
-But the rule begins no new pass until the share answers. That is unchanged.
+But the rule began no new pass until the share answered, which [has been fixed](2027-01-08-rules-wait-for-a-cold-mark.md).
 
 **Tests.** `HungFilesTest`, on real disks and sockets, and `SickNodeTest.aReplicaThatAppliesNothingDoesNotKeepTheLeadThatItWins` in the simulation. Both failed before. On the real nodes every read then got 200: with the sick node leading, and over five kills of a sound leader.

@@ -59,8 +59,8 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         NodeLoop loop = services.loop();
         return loop.blocking(() -> create(file.name())).thenCompose(sink -> {
             Download download = new Download(node, file, sink);
-            CompletableFuture<Done> copied =
-                    Steps.repeat(download::isUnfinished, download::nextChunk).thenCompose(_ -> download.finish(mayStore));
+            CompletableFuture<Done> copied = Steps.repeat(download::isUnfinished, download::nextChunk)
+                    .thenCompose(_ -> download.finish(mayStore));
             return Steps.andFinally(
                     copied,
                     () -> loop.blocking(() -> {

@@ -35,7 +35,7 @@ record Pass(
     /** Whether a shard that has this mark at the pass's end has the rows that were passed, as far as can be told. */
     boolean endsAt(int shard, long mark) {
         return mark != RowSearch.BEYOND_END
-                && (endMarks == null || mark == RowSearch.NO_MARK || mark == endMarks.get(shard));
+                && (endMarks == null || mark == RowSearch.NO_MARK || RowSearch.agree(mark, endMarks.get(shard)));
     }
 
     Pass movedTo(List<Long> positions) {

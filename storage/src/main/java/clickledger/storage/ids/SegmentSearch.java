@@ -10,6 +10,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,24 +76,32 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         if (index < 0) {
             return NO_MARK;
         }
-        List<VerdictRow> verdict = verdicts(last, position, 1).rows();
+        SegmentInfo info = history.info(index);
+        try {
+            return markAt(index, last);
+        } catch (Refusal refusal) {
+            // The last row of an idle shard may be on a cold disk that hangs, and no rule needs more of it.
+            if (refusal.code() != Refusal.Code.UNAVAILABLE || position != info.endPosition()) {
+                throw refusal;
+            }
+            return RowSearch.mark(info.lastStampMs(), null);
+        }
+    }
+
+    private long markAt(int index, long last) {
+        List<VerdictRow> verdict = verdicts(last, last + 1, 1).rows();
         if (!verdict.isEmpty()) {
-            return mark(
+            return RowSearch.mark(
                     verdict.getFirst().stampMs(), verdict.getFirst().verdict().clickId());
         }
         SegmentInfo info = history.info(index);
         BufferedRows rows = history.rows(index);
         if (rows == null) {
             ArchivedRows.Reader reader = archive.open(info.number());
-            return mark(reader.stampAt(last), reader.idAt(last));
+            return RowSearch.mark(reader.stampAt(last), reader.idAt(last));
         }
         StoredAttempt row = rows.storedAt((int) (last - info.firstPosition()));
-        return mark(row.stampMs(), row.attempt().clickId());
-    }
-
-    /** It is stored, so it never changes. */
-    private static long mark(long stampMs, String clickId) {
-        return (stampMs << 20) + Integer.toUnsignedLong(clickId.hashCode());
+        return RowSearch.mark(row.stampMs(), row.attempt().clickId());
     }
 
     private <T> Found<T> search(

@@ -4,17 +4,26 @@ import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.testkit.LoneControl;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +34,9 @@ class RuleAfterForkTest {
     private static final long WATCHED = 1;
     private static final long OTHER = 2;
 
-    private final LoneShard loser = LoneShard.onManualClock();
-    private final LoneShard winner = LoneShard.onManualClock();
+    private final LoneShard loser = onColdDisk();
+    private final LoneShard winner = onColdDisk();
+    private boolean coldDiskHangs;
     private LoneShard serving = loser;
     private int clicks;
 
@@ -100,6 +110,83 @@ class RuleAfterForkTest {
         control.loop().run(5000);
 
         assertThat(winner.netClicks()).as("the clicks after the retraction").isOne();
+    }
+
+    @Test
+    void withNoForkItGoesOnWhileTheFileOfTheLastRowHangs() {
+        click(loser, WATCHED, 3);
+        create(null);
+        hangFilesOf(loser);
+        control.loop().run(5000);
+
+        click(loser, WATCHED, 2);
+        control.loop().run(5000);
+
+        assertThat(loser.netClicks())
+                .as("the clicks that the rule has not voided")
+                .isZero();
+        assertThat(outcome().voidedClicks()).isEqualTo(5);
+    }
+
+    @Test
+    void aFileThatHangsHidesNoFork() {
+        click(loser, OTHER, 5);
+        create(null);
+        winner.advanceTo(START_MS + 1);
+        click(winner, WATCHED, 5);
+        hangFilesOf(winner);
+        serving = winner;
+        control.loop().run(5000);
+
+        coldDiskHangs = false;
+        control.loop().run(60_000);
+
+        assertThat(winner.netClicks()).as("the clicks that the rule skipped").isZero();
+    }
+
+    private void hangFilesOf(LoneShard shard) {
+        shard.call(new SaveCheckpoint());
+        shard.settle();
+        shard.restart();
+        coldDiskHangs = true;
+    }
+
+    private LoneShard onColdDisk() {
+        IdIndex.Factory real = SegmentedIdIndex.factory(64 << 20, 8 << 20);
+        IdIndex.Factory ids = (IdIndex.Factory) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {IdIndex.Factory.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("open")) {
+                        arguments[2] = new ColdRows((ArchivedRows) arguments[2], () -> coldDiskHangs);
+                    }
+                    return method.invoke(real, arguments);
+                });
+        return new LoneShard(
+                LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 1000), ClickShard.DEFAULT_MAX_OUTBOX_BYTES, ids);
+    }
+
+    private record ColdRows(ArchivedRows real, BooleanSupplier hangs) implements ArchivedRows {
+        @Override
+        public boolean holds(long segment) {
+            return real.holds(segment);
+        }
+
+        @Override
+        public boolean holdsListed(long segment) {
+            return real.holdsListed(segment);
+        }
+
+        @Override
+        public void keep(RawSegment segment) {
+            real.keep(segment);
+        }
+
+        @Override
+        public Reader open(long segment) {
+            if (hangs.getAsBoolean()) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "the cold disk gives no answer");
+            }
+            return real.open(segment);
+        }
     }
 
     private void create(Integer limit) {

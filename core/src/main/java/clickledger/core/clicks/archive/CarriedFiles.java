@@ -204,10 +204,11 @@ public final class CarriedFiles {
         return LocalCopies.shared(
                 copying,
                 file,
-                () -> (fromNode == context.node() ? findHere(file) : context.fetch(fromNode, file, () -> true)).thenApply(done -> {
-                    held.add(file);
-                    return done;
-                }));
+                () -> (fromNode == context.node() ? findHere(file) : context.fetch(fromNode, file, () -> true))
+                        .thenApply(done -> {
+                            held.add(file);
+                            return done;
+                        }));
     }
 
     private CompletableFuture<Done> findHere(FileRef file) {

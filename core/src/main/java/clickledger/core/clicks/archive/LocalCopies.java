@@ -114,7 +114,9 @@ final class LocalCopies implements ArchivedRows {
 
     /** The copies under way that have other bytes under the file's name. */
     private Stream<CopyGate> copiesOver(FileRef file) {
-        return gates.entrySet().stream().filter(copy -> clashes(copy.getKey(), file)).map(Map.Entry::getValue);
+        return gates.entrySet().stream()
+                .filter(copy -> clashes(copy.getKey(), file))
+                .map(Map.Entry::getValue);
     }
 
     private static boolean clash(ArchivedSegment one, ArchivedSegment other) {
@@ -202,11 +204,12 @@ final class LocalCopies implements ArchivedRows {
         gates.put(segment, gate);
         CompletableFuture<Done> all = CompletableFuture.completedFuture(Done.DONE);
         for (ArchiveFile file : segment.files()) {
-            all = all.thenCompose(_ -> context.fetch(fromNode, file.ref(), gate::beginStoring)).thenApply(done -> {
-                gate.stored();
-                arrived(segment.number(), file.ref());
-                return done;
-            });
+            all = all.thenCompose(_ -> context.fetch(fromNode, file.ref(), gate::beginStoring))
+                    .thenApply(done -> {
+                        gate.stored();
+                        arrived(segment.number(), file.ref());
+                        return done;
+                    });
         }
         return all.whenComplete((_, failure) -> {
             gates.remove(segment);

@@ -48,8 +48,7 @@ record SegmentChecks(
                     Refusal.Code.UNAVAILABLE,
                     "node " + context.node() + " can't yet check its files of segment " + offered.number()));
         }
-        return rival
-                .map(own -> check(own).handle((_, failure) -> {
+        return rival.map(own -> check(own).handle((_, failure) -> {
                     if (failure == null) {
                         throw new Refusal(
                                 Refusal.Code.CONFLICT,

@@ -1,6 +1,7 @@
 package clickledger.core.clicks.ids;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a click shard's rows in the order of their positions, up to but without {@code endPosition}. One call reads
@@ -24,6 +25,20 @@ public interface RowSearch {
 
     Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
 
-    /** A hash of the stamp and click id of the row before a position. It changes only if the shard loses its history. */
+    /**
+     * The {@link #mark} of the row before a position. If that ends a segment whose file gives no answer, it has only the stamp.
+     * The marks of one position {@link #agree} unless the shard loses its history.
+     */
     long markBefore(long position);
+
+    /** It is stored, so it never changes. The low half is zero only if the id is unknown. */
+    static long mark(long stampMs, @Nullable String clickId) {
+        return (stampMs << Integer.SIZE)
+                | (clickId == null ? 0 : Integer.toUnsignedLong((clickId.hashCode() << 1) | 1));
+    }
+
+    static boolean agree(long mark, long other) {
+        boolean stampsOnly = (int) mark == 0 || (int) other == 0;
+        return stampsOnly ? (mark >>> Integer.SIZE) == (other >>> Integer.SIZE) : mark == other;
+    }
 }
