@@ -34,6 +34,9 @@ first 50 lines. If another header follows them there, it names both lines and se
 
 **Tests.** `nothingIsVoidedIfATitleMayBeTheHeader` replaces a test that asked for the first reading. `aHeaderThatLooksLikeATitleMayComeAgain` guards joined files.
 
+The independent check of that fix, made by a model, found two gaps. A sheet whose first column is empty hid the label, and two of the three ways to end at a doubtful line still sent the rows that were held.
+The label is now the first column that has a name, and all three ways ask the same question. The test's four new cases failed before.
+
 ## What stays (open)
 
 The file below is byte for byte a joined file too, so a rule that reads it reads that one wrongly.

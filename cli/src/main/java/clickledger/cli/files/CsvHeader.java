@@ -12,6 +12,10 @@ import java.util.Map;
  * @param namedWidth the number of columns up to the last column that has a name
  */
 record CsvHeader(long line, List<String> names, Map<String, Integer> columns, int namedWidth, String clickIdName) {
+    /** A text that moved into one of these would be refused. */
+    private static final List<String> NEVER_TEXT =
+            List.of("advertiser_id", "ad_id", "event_time", "cost_micros", "action");
+
     /** It must have each required field, and none twice. */
     static CsvHeader of(List<String> names, WantedFields fields, long line) throws IOException {
         Map<String, Integer> columns = new HashMap<>();
@@ -41,8 +45,22 @@ record CsvHeader(long line, List<String> names, Map<String, Integer> columns, in
 
     /** A report may name the click id above its header: after a label, as in {@code Group by,Click ID}, or as one. */
     boolean mayBeATitle() {
-        return (!names.getFirst().isBlank() && !columns.containsValue(0))
+        int firstNamed = (int) names.stream().takeWhile(String::isBlank).count();
+        return !columns.containsValue(firstNamed)
                 || (columns.size() == 1 && !clickIdName.equals(WantedFields.CLICK_ID));
+    }
+
+    /**
+     * Whether an empty value past the end can't be the last column's own, moved on by a separator in a text. So that column
+     * must have a value, or no text comes before it but a leading id.
+     */
+    boolean allowsPadding(WantedFields fields) {
+        String last = fields.named(names.getLast());
+        return last != null
+                && (fields.required.contains(last)
+                        || names.subList(clickIdColumn() == 0 ? 1 : 0, width() - 1).stream()
+                                .map(fields::named)
+                                .allMatch(field -> field != null && NEVER_TEXT.contains(field)));
     }
 
     /** Files that were joined each bring their byte order mark. */

@@ -116,7 +116,7 @@ final class CsvRows implements RowSource {
         RowText rest = new RowText(text);
         while (!readToABrokenRow(rest, above, listener)) {
             if (HiddenHeaders.mayBeIn(rest.firstLine(), header)) {
-                throw twoReadings();
+                throw twoReadings(List.of(rest.firstLine()), listener);
             }
             listener.badRow(
                     line++,
@@ -154,12 +154,11 @@ final class CsvRows implements RowSource {
                 if (line > MAX_LINES_ABOVE_HEADER || fields.required.size() > 1 || !header.mayBeATitle()) {
                     listener.release();
                 }
-                if (isHeader(values)) {
+                if (isHeader(values, listener)) {
                     refuseTwoHeaders(values, listener);
                     header = CsvHeader.of(values, fields, line);
                 } else if (mayHideAHeader(values)) {
-                    refuseTwoHeaders(values, listener);
-                    throw twoReadings();
+                    throw twoReadings(values, listener);
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
                     if (header.clickIdColumn() < values.size()) {
                         above.compareWith(values.get(header.clickIdColumn()));
@@ -186,7 +185,7 @@ final class CsvRows implements RowSource {
      * A value that says {@code click_id} may be a macro that was not filled in. Taking its row for a header would drop
      * columns in silence, so one in doubt is a bad row.
      */
-    private boolean isHeader(List<String> values) throws IOException {
+    private boolean isHeader(List<String> values, HeldRows rows) throws IOException {
         int at = IntStream.range(0, values.size())
                 .filter(i -> WantedFields.namesClickId(values.get(i)))
                 .findFirst()
@@ -221,7 +220,7 @@ final class CsvRows implements RowSource {
                 && read.stream().noneMatch(CsvRows::isEmpty);
         // Where other columns are required, such a header is refused for lacking them.
         if (mayBeOne && read.size() > 1 && fields.required.size() == 1) {
-            throw twoReadings();
+            throw twoReadings(values, rows);
         }
         return mayBeOne;
     }
@@ -248,7 +247,8 @@ final class CsvRows implements RowSource {
         }
     }
 
-    private IOException twoReadings() {
+    private IOException twoReadings(List<String> values, HeldRows rows) throws IOException {
+        refuseTwoHeaders(values, rows);
         return new IOException("line " + line + " may be a header with other columns, or a row that has run into one,"
                 + " so nothing from there on was read; give the lines from that header on a file of their own, or if"
                 + " it is a row, mend it, and put an apostrophe (') before a value that says click_id");
@@ -296,7 +296,7 @@ final class CsvRows implements RowSource {
 
     /**
      * A separator within a value moves the values after it, so even an empty one past the end can mean damage. It is
-     * only padding if the last column is one that is checked, and no two values can be the halves of a number.
+     * only padding if the header rules that out, and no two values can be the halves of a number.
      */
     private boolean isTooLong(List<String> values) {
         if (!IntStream.range(header.width(), values.size()).allMatch(i -> isEmpty(values.get(i)))) {
@@ -308,8 +308,7 @@ final class CsvRows implements RowSource {
             return true;
         }
         return values.size() > header.width()
-                && (!header.columns().containsValue(header.width() - 1)
-                        || (separator == ',' && hasSplitNumber(values)));
+                && (!header.allowsPadding(fields) || (separator == ',' && hasSplitNumber(values)));
     }
 
     private static boolean hasSplitNumber(List<String> values) {

@@ -334,6 +334,29 @@ class FileReadingTest {
         assertThat(printed("click_id")).containsExactly("b");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            import ! advertiser_id|ad_id|event_time|cost_micros|campaign|click_id|source    ! 1|1|1799150403000|1|Brand | US|a|
+            import ! advertiser_id|ad_id|event_time|cost_micros|click_id|source             ! 1|1|1799150403000|1|edge|7|
+            import ! click_id,advertiser_id,ad_id,event_time,campaign,cost_micros,source    ! a,1,1,1799150403000,Sale, 2027,250000,
+            void   ! click_id,reason,public_reason                                          ! a,click farm, says pub-88,
+            void   ! click_id,note,advertiser_id                                            ! a,rank, 17,
+            """)
+    void aSeparatorInATextDoesNotHideBehindAnEmptyLastValue(String command, String header, String row)
+            throws IOException {
+        assertThat(run(command, header + "\n" + row, UTF_8)).isOne();
+        assertThat(err.toString()).contains("rows.txt:2: it has more values than the header has columns");
+        assertThat(out).hasToString("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"click_id,reason\na,bot,", "click_id,event_time,reason\na,1799150403000,,", "n,click_id\nx,a,"})
+    void aSeparatorMayEndARowThatCannotHaveShifted(String rows) throws IOException {
+        assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).containsExactly("a");
+    }
+
     @Test
     void aReasonMayHaveACommaAndASecondLine() throws IOException {
         assertThat(run("void", "click_id,reason\na,\"Click farm, Dhaka.\nSee FR-1021\"\n", UTF_8))
@@ -452,6 +475,10 @@ class FileReadingTest {
                 "Group by,Click ID\nAdvertiser,17\nVendor,Click ID\nx,c",
                 "Group by,Click ID\nAdvertiser,17\nclick_id;reason\nc;bot",
                 "Group by,Click ID,Reason\nAdvertiser,17,\nclick_id,reason,score\nc,bot,1",
+                ",Columns,Click ID,Reason\n,Advertiser,17,\n,Click ID,Reason,Score\n,c,bot,1",
+                ",Group by,click_id\n,Advertiser,17\n,click_id,reason\n,c,bot",
+                "Group by,Click ID\nAdvertiser,17\n\"click_id\";\"reason\"\n\"c\";\"bot\"",
+                "Columns,Click ID,Reason\nAdvertiser,17,\nVendor,Click ID,Note\nx,c,bot",
                 "Click ID,all\n17,Acme\nclick_id,reason\nc,bot"
             })
     void nothingIsVoidedIfATitleMayBeTheHeader(String rows) throws IOException {
