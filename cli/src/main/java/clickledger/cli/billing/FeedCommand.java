@@ -2,11 +2,13 @@ package clickledger.cli.billing;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.billing.FeedCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +27,9 @@ public final class FeedCommand implements Callable<Integer> {
     static final int PAGE_ENTRIES = 10_000;
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
+    /** Of no answer at all, of a node that is overloaded or can't serve now, and of a proxy that has no node. */
+    private static final Set<Integer> PASSING_STATUSES = Set.of(0, 429, 502, 503, 504);
+
     @Parameters(paramLabel = "FILE", description = "The entries. FILE.cursor says where to go on.")
     private Path path;
 
@@ -36,6 +41,9 @@ public final class FeedCommand implements Callable<Integer> {
 
     @Mixin
     private Output output;
+
+    /** Until then no failure is waited out, so that a wrong address shows at once. */
+    private boolean hasHadPage;
 
     record CaughtUp(long entries, String watermark) {}
 
@@ -59,11 +67,29 @@ public final class FeedCommand implements Callable<Integer> {
                 .text());
     }
 
-    private void catchUp(ClickLedgerClient client, FeedFile file) throws IOException {
+    private JsonNode nextPage(ClickLedgerClient client, FeedFile file) throws InterruptedException {
+        for (boolean isFirstTry = true; ; isFirstTry = false) {
+            try {
+                JsonNode page = pageAfter(client, file.cursor());
+                hasHadPage = true;
+                return page;
+            } catch (ApiException failure) {
+                if (!follow || !hasHadPage || !PASSING_STATUSES.contains(failure.status())) {
+                    throw failure;
+                }
+                if (isFirstTry) {
+                    output.progress("waiting for the cluster: %s", String.valueOf(failure.getMessage()));
+                }
+                Thread.sleep(PAUSE);
+            }
+        }
+    }
+
+    private void catchUp(ClickLedgerClient client, FeedFile file) throws IOException, InterruptedException {
         long entries = 0;
         JsonNode page;
         do {
-            page = pageAfter(client, file.cursor());
+            page = nextPage(client, file);
             file.append(page);
             entries += page.get("entries").size();
         } while (!page.get("caught_up").booleanValue());
