@@ -28,6 +28,7 @@ const UNPUBLISHED_REFRESH_MS = 1_000;
 
 /** @typedef {{verdict: Api.Verdict, isOwn: boolean, isTooOld: boolean}} Row */
 /** @typedef {{story: Api.Story, rows: Row[], isTooOld: boolean}} Found */
+/** @typedef {{why: string, rows: Row[]}} NotFound */
 
 /**
  * One click id: its attempts and verdicts, and the way to its invoice.
@@ -56,14 +57,14 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
     return buttons.get(key);
   }
 
-  /** @returns {Promise<Found | string>} */
+  /** @returns {Promise<Found | NotFound>} */
   async function load() {
     /** @type {[Api.Story | string, Api.Status]} */
     const [story, { now }] = await Promise.all([
       wordsOn(404, get("/v1/clicks", query, signal)),
       get("/v1/status", {}, signal),
     ]);
-    if (typeof story === "string") return story;
+    if (typeof story === "string") return { why: story, rows: await rowsWithoutStory(now) };
     // The page stays with its click, also when that ages or its id is used again.
     query.event_time = story.event_time ?? query.event_time;
     const isOwn = await ownVerdicts(story, named, signal);
@@ -75,9 +76,36 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
     return { story, rows, isTooOld: story.event_time !== null && isOutOfReach(story.event_time, now) };
   }
 
-  /** @param {Found | string} found */
+  /**
+   * A click's story ends after 62 days, while a later void of it can still be retracted.
+   * @param {string | null} now
+   * @returns {Promise<Row[]>}
+   */
+  async function rowsWithoutStory(now) {
+    /** @type {{verdicts: Api.Verdict[]} | string} */
+    const list = await wordsOn(409, get("/v1/verdicts", { click_id: id }, signal));
+    const isMeant = (/** @type {string} */ time) =>
+      !query.event_time || Math.abs(Date.parse(time) - Date.parse(query.event_time)) < MAX_AGE_MS / 2;
+    return (typeof list === "string" ? [] : list.verdicts).map((verdict) => ({
+      verdict,
+      isOwn: verdict.click_event_time ? isMeant(verdict.click_event_time) : false,
+      isTooOld: isOutOfReach(verdict.received_at, now),
+    }));
+  }
+
+  /** @param {NotFound} notFound */
+  function renderWithoutStory({ why, rows }) {
+    /** @type {Column<Row>[]} */
+    const columns = [
+      ...verdictColumns(rows, (row) => row.isOwn && retraction(row)),
+      { title: "Click of", cell: ({ verdict }) => verdict.click_event_time && formatSecond(verdict.click_event_time) },
+    ];
+    return [card("Not found", empty(why)), rows.length > 0 && card("Verdicts with this id", table(columns, rows))];
+  }
+
+  /** @param {Found | NotFound} found */
   function render(found) {
-    if (typeof found === "string") return card("Not found", empty(found));
+    if ("why" in found) return renderWithoutStory(found);
     const { story, rows, isTooOld } = found;
     const click = clickOf(story);
     if (!click) {

@@ -59,14 +59,16 @@ export function voidCard(click, signal) {
 
 /**
  * @param {Api.Verdict} verdict a void
- * @param {Api.Attempt | undefined} click the one that it stands on, if any
+ * @param {Api.Attempt | undefined} click the one that it stands on, if that has a story
  * @param {AbortSignal} signal
  */
-export function retractButton({ verdict_id, click_id }, click, signal) {
+export function retractButton({ verdict_id, click_id, click_event_time: time }, click, signal) {
   const consequence = () =>
     click
       ? [name(click), ` is charged to advertiser ${click.advertiser_id} again, unless another void stands.`]
-      : ["The void no longer waits for a click with the id ", given(click_id), "."];
+      : time
+        ? [name({ click_id, event_time: time }), " is charged again, unless another void stands."]
+        : ["The void no longer waits for a click with the id ", given(click_id), "."];
   return action("Retract", async () => {
     if (!(await confirmed(signal, "Retract the void", consequence()))) return;
     const answer = await write("/v1/verdicts", { verdict_id, click_id, action: "retract" });
@@ -80,7 +82,7 @@ function foundNothing({ results: [result] }) {
   return result?.status === "pending" || result?.code === "unmatched";
 }
 
-/** @param {Api.Attempt} click */
+/** @param {{click_id: string, event_time: string}} click */
 function name(click) {
   return ["The click ", given(click.click_id), ` of ${formatSecond(click.event_time)}`];
 }

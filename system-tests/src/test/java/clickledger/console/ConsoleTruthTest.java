@@ -612,6 +612,31 @@ class ConsoleTruthTest {
         browser.seesInCard("Not found", "in the export of its period");
     }
 
+    @Test
+    @Order(AFTER_THE_OTHERS + 2)
+    void aRecentVoidIsRetractedThoughItsClickIsPastItsStory() {
+        Instant then = cluster.now();
+        storeClicks(50, "ancient");
+        cluster.setClock(then.plus(Duration.ofDays(4)));
+        cluster.store("/v1/verdicts", List.of(with(verdict("lately", "ancient", "void"), "event_time", then.toString())));
+        cluster.setClock(then.plus(Duration.ofDays(63)));
+
+        browser.open("/clicks?id=ancient&event_time=" + then);
+        browser.seesInCard("Not found", "in the export of its period");
+        browser.seesInCard("Verdicts with this id", "lately");
+        browser.click("Retract");
+        browser.seesIn("dialog", "is charged again");
+        browser.click("Retract the void");
+
+        ManualCluster.eventually()
+                .untilAsserted(() -> assertThat(cluster.node(1)
+                                .get("/v1/verdicts?click_id=ancient")
+                                .json()
+                                .at("/verdicts/1/status")
+                                .asString(""))
+                        .isEqualTo("accepted"));
+    }
+
     private static void signIn(String token) {
         browser.start(cluster.node(1).url());
         browser.signIn(token);
