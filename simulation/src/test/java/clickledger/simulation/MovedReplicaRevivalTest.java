@@ -50,7 +50,10 @@ class MovedReplicaRevivalTest {
         scheduler.runFor(5000);
         assertThat(world.groups()).allMatch(group -> group.leaders().isEmpty());
 
-        survivor.dataDisk().replace("lost-disks-are-gone", new byte[0]);
+        List<Node> consenting = List.of(survivor, world.node(1));
+        for (Node node : consenting) {
+            node.dataDisk().replace("lost-disks-are-gone", new byte[0]);
+        }
 
         await(world, () -> survivor.ready() && lost.stream().allMatch(Node::ready));
         await(world, () -> world.groups().stream().allMatch(Group::isPlaced));
@@ -59,6 +62,8 @@ class MovedReplicaRevivalTest {
         assertThat(inspector.ask(ShardId.click(0), new NumberList.Read(true)).all().stream()
                         .distinct())
                 .containsExactly(0L, 1L);
+        // The drained node has no replica that could serve.
+        await(world, () -> consenting.stream().noneMatch(node -> node.dataDisk().exists("lost-disks-are-gone")));
     }
 
     private void await(World world, BooleanSupplier condition) {

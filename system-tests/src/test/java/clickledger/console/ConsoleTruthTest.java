@@ -618,7 +618,8 @@ class ConsoleTruthTest {
         Instant then = cluster.now();
         storeClicks(50, "ancient");
         cluster.setClock(then.plus(Duration.ofDays(4)));
-        cluster.store("/v1/verdicts", List.of(with(verdict("lately", "ancient", "void"), "event_time", then.toString())));
+        cluster.store(
+                "/v1/verdicts", List.of(with(verdict("lately", "ancient", "void"), "event_time", then.toString())));
         cluster.setClock(then.plus(Duration.ofDays(63)));
 
         browser.open("/clicks?id=ancient&event_time=" + then);

@@ -51,7 +51,10 @@ class FeedCommandTest {
 
         assertThat(exit.join()).isOne();
         assertThat(err.toString()).contains("HTTP 401");
-        assertThat(folder.resolve("entries")).content().containsOnlyOnce("\"1\"").containsOnlyOnce("\"2\"");
+        assertThat(folder.resolve("entries"))
+                .content()
+                .containsOnlyOnce("\"1\"")
+                .containsOnlyOnce("\"2\"");
     }
 
     @Test
@@ -72,8 +75,8 @@ class FeedCommandTest {
             int next = Math.min(read + 1, entries);
             exchange.sendResponseHeaders(read == 2 ? 401 : 200, 0);
             exchange.getResponseBody().write("""
-                    {"entries": [%s], "next_cursor": "%d", "caught_up": true, "watermark": "2027-01-05T12:00:00Z"}"""
-                    .formatted(next > read ? "{\"entry_id\":\"" + next + "\"}" : "", next).getBytes(UTF_8));
+                    {"entries": [%s], "next_cursor": "%d", "caught_up": true, "watermark": "2027-01-05T12:00:00Z"}""".formatted(next > read ? "{\"entry_id\":\"" + next + "\"}" : "", next)
+                    .getBytes(UTF_8));
             exchange.close();
         });
         server.start();
@@ -85,7 +88,12 @@ class FeedCommandTest {
                 () -> Main.commandLine()
                         .setOut(new PrintWriter(out))
                         .setErr(new PrintWriter(err))
-                        .execute("feed", folder.resolve("entries").toString(), "--follow", "--url", "http://" + HOST + ":" + port),
+                        .execute(
+                                "feed",
+                                folder.resolve("entries").toString(),
+                                "--follow",
+                                "--url",
+                                "http://" + HOST + ":" + port),
                 Thread.ofPlatform().daemon()::start);
     }
 }

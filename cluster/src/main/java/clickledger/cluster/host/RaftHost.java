@@ -223,7 +223,7 @@ public final class RaftHost implements ReplicaHost {
         every(Laggards.CHECK_MS, () -> laggards.check(runs()));
         every(1000, this::findLostReplicas);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
-        afterEach(2000, revival::check);
+        afterEach(2000, () -> revival.check(knowsItsReplicas && inDoubt.isEmpty()));
         afterEach(200, scrubber::checkSuspects);
         every(200, scrubber::startPasses);
     }

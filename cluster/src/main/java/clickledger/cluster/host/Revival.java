@@ -77,15 +77,19 @@ final class Revival {
                         (_, ask) -> Steps.done().thenComposeAsync(_ -> rescue(ask), services.loop()));
     }
 
-    /** The consent ends once all the node's replicas serve, so that it can't cover a later loss. */
-    CompletableFuture<?> check() {
+    /**
+     * The consent ends once all the node's replicas serve, so that it can't cover a later loss.
+     *
+     * @param expectsNoMore whether the node knows that it should have no replicas but those that it has
+     */
+    CompletableFuture<?> check(boolean expectsNoMore) {
         Disk disk = services.machine().data();
         return services.loop().blocking(() -> disk.exists(CONSENT)).thenCompose(consents -> {
             if (!consents) {
                 return Steps.done();
             }
             Collection<ReplicaKeeper> all = keepers.values();
-            if (!all.isEmpty() && all.stream().allMatch(Revival::serves)) {
+            if ((expectsNoMore || !all.isEmpty()) && all.stream().allMatch(Revival::serves)) {
                 return services.loop().blocking(() -> {
                     disk.delete(CONSENT);
                     return Done.DONE;

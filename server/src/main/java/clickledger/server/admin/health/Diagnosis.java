@@ -223,7 +223,7 @@ final class Diagnosis {
             return shard + " doesn't answer; node " + view.leader() + " leads it";
         }
         List<Integer> missing = view.voters().stream()
-                .filter(voter -> !view.serving().contains(voter))
+                .filter(voter -> !view.present().contains(voter))
                 .sorted()
                 .toList();
         return shard + " has no leader"

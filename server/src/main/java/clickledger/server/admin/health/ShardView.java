@@ -7,13 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's replicas by node id, from heartbeats. The leader and the voters are those of the highest term. */
-public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Integer> serving) {
+/**
+ * One shard's replicas by node id, from heartbeats. The leader and the voters are those of the highest term.
+ *
+ * @param present those that serve, or whose own log names them as voters. After a restart, none serves without a leader
+ */
+public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Integer> serving, List<Integer> present) {
     public static ShardView of(ShardId shard, List<NodeView> nodes) {
         Integer leader = null;
         long term = -1;
         List<Integer> voters = List.of();
         List<Integer> serving = new ArrayList<>();
+        List<Integer> present = new ArrayList<>();
         for (NodeView view : nodes) {
             for (ReplicaReport replica : view.replicas()) {
                 if (!replica.shard().equals(shard)) {
@@ -22,6 +27,9 @@ public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Int
                 if (replica.serving()) {
                     serving.add(view.member().id());
                 }
+                if (replica.serving() || replica.voters().contains(view.member().id())) {
+                    present.add(view.member().id());
+                }
                 if (replica.term() > term || (replica.term() == term && replica.leading())) {
                     term = replica.term();
                     voters = replica.voters();
@@ -29,7 +37,7 @@ public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Int
                 }
             }
         }
-        return new ShardView(leader, voters, serving);
+        return new ShardView(leader, voters, serving, present);
     }
 
     public int servingVoters() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.SourcePosition;
@@ -115,6 +116,20 @@ class HealthTest {
                         "accepting: click-1 has no leader; it lacks nodes 2, 3",
                         "fresh: ledger-2 has no leader; it lacks nodes 2, 3",
                         "sealing: control-0 has no leader; it lacks nodes 2, 3");
+    }
+
+    @Test
+    void aRestartedSurvivorIsNotLackingButAnEmptiedNodeIs() {
+        ShardId shard = ShardId.click(1);
+        nodes.replaceAll(view -> new NodeView(
+                view.member(),
+                State.CATCHING_UP,
+                List.of(
+                        view.member().id() == 1
+                                ? new ReplicaReport(shard, false, false, 4, 90, List.of(1, 2, 3))
+                                : new ReplicaReport(shard, false, false, 0, -1, List.of()))));
+        clicks.clear();
+        assertThat(problems()).contains("accepting: click-1 has no leader; it lacks nodes 2, 3");
     }
 
     @Test
