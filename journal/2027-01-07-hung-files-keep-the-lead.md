@@ -8,12 +8,15 @@
 
 **Fix.** `HungWork` adds two signs, for every kind of shard. With either a replica passes its lead on, and gets none by a transfer.
 
-- A read of its files has waited 3 s. Cold files don't count, since a share hangs for all nodes alike.
+- A read of any replica's files on its node has waited 3 s. Cold files don't count, since a share hangs for all nodes alike.
 - It doesn't yet act as leader, and has applied none of its committed entries for 3 s. This covers whatever else holds up the work behind them. A leader that serves may pause longer, as it does under overload.
 
 Such a replica can still win an election, which it must if it alone has the last entries. It then transfers, and doesn't step down, since it might win again.
 
-**Cost.** A counter and a set entry for each read of a file; not timed. Reads fail or wait for about 3 s before a lead moves. Not tried at saturation.
+**A hole in the first version.** It counted only a replica's own reads. The independent check of the fix, made by a model, let all ledger shards of one node hang, with six and nine shards. The first hung reads took all 24 query threads,
+so the next replica's never began. It looked fit, was given a lead since its node had the fewest, and failed its reads for up to 100 s. `HungFilesTest.itsNodeKeepsNoLeadOfAnotherShard` failed before.
+
+**Cost.** A counter and a set entry for each read of a file, which [does not show](2027-01-07-cost-of-the-fixes.md). Reads fail or wait for about 3 s before a lead moves.
 
 **What is left.** A leader that serves keeps its lead while only writes of its files hang. `status` names such a node only once it falls behind.
 

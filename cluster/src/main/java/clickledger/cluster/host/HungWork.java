@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.machine.Headway;
+import clickledger.core.replica.ShardId;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,13 @@ final class HungWork {
 
     private final Headway reading = new Headway(RaftHost.CHECK_MS);
     private final Headway applying = new Headway(RaftHost.CHECK_MS);
+    private final ShardId shard;
+    private final Incidents incidents;
+
+    HungWork(ShardId shard, Incidents incidents) {
+        this.shard = shard;
+        this.incidents = incidents;
+    }
 
     /** Call it at each check. Gives why the replica would be of no use as a leader. */
     @Nullable
@@ -25,8 +33,9 @@ final class HungWork {
         // A leader that pauses only holds its senders back. One that has just won can't serve until it has applied all.
         applying.look(
                 run.appliedIndex(), run.isLeading() ? -1 : run.member.log().commitIndex());
-        if (reading.stalledMs() >= HUNG_MS) {
-            return "a read of its files hangs";
+        incidents.setReadHangs(shard, reading.stalledMs() >= HUNG_MS);
+        if (incidents.aReadHangs()) {
+            return "a read of its node's files hangs";
         }
         return applying.stalledMs() >= HUNG_MS ? "it applies no entries" : null;
     }

@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.core.replica.ShardId;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class Incidents {
     private boolean getsNoEntries;
     private final Map<ShardId, Map<Finder, List<String>>> unrepaired = new HashMap<>();
     private final Set<ShardId> unchecked = new LinkedHashSet<>();
+    private final Set<ShardId> withHungReads = new HashSet<>();
 
     /** Who knows that a file is missing or damaged. */
     enum Finder {
@@ -61,7 +63,21 @@ final class Incidents {
         return getsNoEntries;
     }
 
+    synchronized void setReadHangs(ShardId shard, boolean hangs) {
+        if (hangs) {
+            withHungReads.add(shard);
+        } else {
+            withHungReads.remove(shard);
+        }
+    }
+
+    /** Of any replica's files. Such reads use up the threads that all share, and the others' then never begin. */
+    synchronized boolean aReadHangs() {
+        return !withHungReads.isEmpty();
+    }
+
     synchronized void runEnded(ShardId shard) {
+        withHungReads.remove(shard);
         unrepaired.remove(shard);
         unchecked.remove(shard);
     }

@@ -61,7 +61,7 @@ final class MemberWatch {
     private @Nullable Admission admission;
 
     private final Headway tasks = new Headway(RaftHost.CHECK_MS);
-    private final HungWork hungWork = new HungWork();
+    private final HungWork hungWork;
     private String stall = "";
     private long stalledMs;
     private long nextTrimMs;
@@ -77,6 +77,7 @@ final class MemberWatch {
         leadership = member.leadership();
         lineage = new Lineage(services, member);
         retiredLogs = new RetiredLogWatch(services, keeper);
+        hungWork = new HungWork(keeper.shard, services.incidents());
         membership = new Membership(
                 member,
                 services.loop(),

@@ -5,11 +5,14 @@ import static clickledger.cluster.host.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.core.replica.ShardId;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,28 +23,56 @@ class HungFilesTest {
 
     @Test
     void aLeaderWhoseReadOfAFileHangsGivesWayWhileANodeIsDown() throws IOException, InterruptedException {
-        Path pipe = root.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
         try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
             cluster.add(NumberList.NUMBERS_PER_FILE, 0);
             Node sick = cluster.leader();
             Node sound = cluster.others(sick).getFirst();
             cluster.others(sick).getLast().stop();
-            Path file = sick.shardFile("files/numbers-0");
-            await().until(() -> Files.exists(file));
-            Files.move(Files.createLink(root.resolve("link"), pipe), file, StandardCopyOption.ATOMIC_MOVE);
-            try {
+            try (var _ = hangReads(sick)) {
                 assertThat(sound.router
                                 .callLeader(SHARD, new NumberList.Read(true), TestCluster.PATIENT_MS)
                                 .join()
                                 .all())
                         .hasSize(NumberList.NUMBERS_PER_FILE);
-            } finally {
-                try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
-                    Files.deleteIfExists(file);
-                }
             }
         }
+    }
+
+    /** Hung reads use up the threads that all replicas of a node share. */
+    @Test
+    void itsNodeKeepsNoLeadOfAnotherShard() throws IOException, InterruptedException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(NumberList.NUMBERS_PER_FILE, 0);
+            Node sick = await().until(() -> leaderOfControl(cluster), Optional::isPresent)
+                    .orElseThrow();
+            try (var _ = hangReads(sick)) {
+                var _ = sick.host.handle(SHARD, new NumberList.Read(false));
+
+                await().until(() -> leaderOfControl(cluster)
+                        .filter(leader -> leader.id != sick.id)
+                        .isPresent());
+            }
+        }
+    }
+
+    private static Optional<Node> leaderOfControl(TestCluster cluster) {
+        return cluster.nodes.stream()
+                .filter(node -> node.host.reports().stream()
+                        .anyMatch(report -> report.shard().equals(ShardId.CONTROL) && report.leading()))
+                .findFirst();
+    }
+
+    private Closeable hangReads(Node sick) throws IOException, InterruptedException {
+        Path pipe = root.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Path file = sick.shardFile("files/numbers-0");
+        await().until(() -> Files.exists(file));
+        Files.move(Files.createLink(root.resolve("link"), pipe), file, StandardCopyOption.ATOMIC_MOVE);
+        return () -> {
+            try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                Files.deleteIfExists(file);
+            }
+        };
     }
 }
