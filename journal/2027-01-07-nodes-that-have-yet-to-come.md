@@ -9,9 +9,11 @@ do the same on the way to five replicas. Nothing is lost.
 
 **Cause.** After a full stop the time goes on once a quorum of clocks agree. `Roster.quorum` counted the replicas that are wanted, not those that vote.
 
-**Fix.** While every shard has a leader in reach, the quorum is a majority of the voters of the shard that has the most, if that is fewer. Only leaders' reports count, since a follower's may be stale, and too
+**Fix.** While every shard has a leader in reach, a majority of each shard's voters is enough. Only leaders' reports count, since a follower's may be stale, and too
 small a quorum lets a minority's wall clocks set a time that can't be taken back. The clocks of most of the nodes heard must still agree, and a confirmation still needs most of all nodes.
-So the clocks that decide are those that did before the nodes were added. The cost is one look at the reports with each heartbeat.
+
+**A first version was wrong.** It only lowered the number of clocks, and any node's counted. The independent check of the fix, made by a model, started one of three voters and an added node 4 minutes fast, and the two set the time.
+`theClockOfANodeThatDoesNotVoteYetStandsInForNoVoters` failed with that version.
 
 **Test.** `MembershipTest.aMajorityOfTheVotersThatIsRestartedBeforeTheNewNodesHaveRunHasTheTime` failed before. `aMinorityOfTheVotersThatIsRestartedDuringAGrowthHasNoTime` guards the other side. A first version of it founded one node, which the simulation's rig can't. On real nodes, one that was restarted after it got a second had no time and answered `retry` before, and accepts the click now.
 

@@ -267,6 +267,30 @@ class MembershipTest {
     }
 
     @Test
+    void theClockOfANodeThatDoesNotVoteYetStandsInForNoVoters() {
+        found(3);
+        Node fourth = enlist();
+        enlist();
+        inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(5));
+        scheduler.runFor(6000);
+        world.nodes().forEach(Node::crash);
+        world.node(1).skewClock(240_000);
+        fourth.skewClock(240_000);
+        world.node(1).start();
+        world.node(2).start();
+        scheduler.runFor(10_000);
+
+        world.network().silenceDataLane(1, 4);
+        world.network().silenceDataLane(2, 4);
+        fourth.start();
+        scheduler.runFor(10_000);
+
+        assertThat(hasTime(world.node(2)))
+                .as("one of three voters, and a newcomer")
+                .isFalse();
+    }
+
+    @Test
     void aMinorityOfTheVotersThatIsRestartedDuringAGrowthHasNoTime() {
         found(3);
         Node fourth = enlist();

@@ -91,22 +91,18 @@ public record Roster(
     }
 
     /**
-     * How many nodes' clocks must agree: a majority of a shard's replicas. Replicas that have yet to be added are left out only while
-     * every shard has a leader, which shows that a majority of its real voters is in reach.
+     * Whether the clocks of these nodes are enough: as many as a majority of a shard's replicas. While replicas have yet to be added, a
+     * majority of each shard's voters will do.
      *
      * @param votersByLeader a shard's voters by the word of its leader, or none if no leader is heard
      */
-    public int quorum(Function<ShardId, List<Integer>> votersByLeader) {
-        int wanted = Math.min(replicas, seats.size());
-        int most = 0;
-        for (Target target : targets) {
-            int voters = votersByLeader.apply(target.shard()).size();
-            if (voters == 0 || voters >= wanted) {
-                return wanted / 2 + 1;
-            }
-            most = Math.max(most, voters);
-        }
-        return (targets.isEmpty() ? wanted : most) / 2 + 1;
+    public boolean isQuorum(List<Integer> nodes, Function<ShardId, List<Integer>> votersByLeader) {
+        return nodes.size() > Math.min(replicas, seats.size()) / 2
+                || (!targets.isEmpty()
+                        && targets.stream()
+                                .map(target -> votersByLeader.apply(target.shard()))
+                                .allMatch(voters ->
+                                        voters.stream().filter(nodes::contains).count() > voters.size() / 2));
     }
 
     public Optional<Seat> find(int node) {

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +39,11 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             throws IOException {
         // The clock is part of the heartbeats that tell who votes, so it comes first.
         AtomicReference<Function<ShardId, List<Integer>>> voters = new AtomicReference<>(_ -> List.of());
-        NodeClock clock =
-                openClock(config, machine, roster, () -> roster.current().quorum(Objects.requireNonNull(voters.get())));
+        NodeClock clock = openClock(
+                config,
+                machine,
+                roster,
+                nodes -> roster.current().isQuorum(nodes, Objects.requireNonNull(voters.get())));
         Peers peers = new Peers(transport, roster.directory(), clock, machine);
         Router router = new Router(transport, peers, machine.loop());
         voters.set(router::votingNodes);
@@ -82,7 +85,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         return Done.DONE;
     }
 
-    private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster, IntSupplier quorum)
+    private static NodeClock openClock(
+            NodeConfig config, Machine machine, RosterCopy roster, Predicate<List<Integer>> isQuorum)
             throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
@@ -93,7 +97,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         machine.wallClock()::millis,
                         machine.loop()::elapsedMs,
                         () -> roster.current().seats().size(),
-                        quorum,
+                        isQuorum,
                         saved -> {
                             NodeClock.Saved readable =
                                     saved.readableBy(roster.current().formatVersion());

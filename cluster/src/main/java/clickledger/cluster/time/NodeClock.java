@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,7 @@ public final class NodeClock {
      * What a clock is given.
      *
      * @param local whether any click pulls it at once, as a laptop needs after its sleep
-     * @param quorum the fewest nodes on which a shard can serve
+     * @param isQuorum whether these nodes are as many as a shard can serve on
      * @param save must not block. A lost save only makes the next full stop seem longer
      */
     public record Surroundings(
@@ -76,7 +77,7 @@ public final class NodeClock {
             LongSupplier wallMs,
             LongSupplier elapsedMs,
             IntSupplier members,
-            IntSupplier quorum,
+            Predicate<List<Integer>> isQuorum,
             Consumer<Saved> save) {}
 
     /**
@@ -270,12 +271,13 @@ public final class NodeClock {
     private void watchWallClocks(List<ClockReading> heard, long elapsedMs) {
         long wallMs = reachedByMost(heard.stream().mapToLong(ClockReading::wallMs));
         majorityWallOffsetMs = wallMs - elapsedMs;
-        agreeingWalls = heard.stream()
-                .filter(node -> Math.abs(node.wallMs() - wallMs) <= TOLERANCE_MS)
-                .count();
+        List<Integer> agreeing = peers.withWallNear(wallMs, TOLERANCE_MS, elapsedMs);
+        if (Math.abs(heard.getLast().wallMs() - wallMs) <= TOLERANCE_MS) {
+            agreeing.add(around.self());
+        }
+        agreeingWalls = agreeing.size();
         wallsAgreeSinceMs = wallsAgree ? wallsAgreeSinceMs : elapsedMs;
-        wallsAgree = agreeingWalls > heard.size() / 2
-                && agreeingWalls >= around.quorum().getAsInt();
+        wallsAgree = agreeingWalls > heard.size() / 2 && around.isQuorum().test(agreeing);
         if (Math.abs(majorityWallOffsetMs - steadyWallOffsetMs) > TOLERANCE_MS) {
             steadyWallOffsetMs = majorityWallOffsetMs;
             steadySinceMs = elapsedMs;
@@ -387,6 +389,7 @@ public final class NodeClock {
         return sorted[(sorted.length - 1) / 2];
     }
 
+    /** This node's comes last. */
     private List<ClockReading> everyone(long elapsedMs) {
         ClockReading own = reading(elapsedMs);
         List<ClockReading> readings = peers.now(elapsedMs, own.timeMs());

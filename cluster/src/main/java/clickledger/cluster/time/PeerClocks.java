@@ -41,6 +41,16 @@ final class PeerClocks {
         return heard != null && heard.isFresh(elapsedMs) ? heard.wallMs(elapsedMs) : null;
     }
 
+    List<Integer> withWallNear(long wallMs, long toleranceMs, long elapsedMs) {
+        List<Integer> nodes = new ArrayList<>();
+        latest.forEach((node, heard) -> {
+            if (heard.isFresh(elapsedMs) && Math.abs(heard.wallMs(elapsedMs) - wallMs) <= toleranceMs) {
+                nodes.add(node);
+            }
+        });
+        return nodes;
+    }
+
     /**
      * What the nodes that were heard lately would say now. Of the cluster times that a round trip leaves possible, each
      * gets the nearest to our own. With a guess, two nodes could each see the other ahead, and chase it for ever.

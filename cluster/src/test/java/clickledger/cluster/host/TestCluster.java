@@ -261,7 +261,8 @@ final class TestCluster implements AutoCloseable {
                                         machine.wallClock()::millis,
                                         Elapsed::nowMs,
                                         () -> directory.members().size(),
-                                        () -> directory.members().size() / 2 + 1,
+                                        agreeing -> agreeing.size()
+                                                > directory.members().size() / 2,
                                         _ -> {}),
                                 null),
                         machine);

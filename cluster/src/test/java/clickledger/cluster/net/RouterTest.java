@@ -218,7 +218,8 @@ class RouterTest {
                                     System::currentTimeMillis,
                                     Elapsed::nowMs,
                                     () -> directory.members().size(),
-                                    () -> directory.members().size() / 2 + 1,
+                                    agreeing -> agreeing.size()
+                                            > directory.members().size() / 2,
                                     _ -> {}),
                             null),
                     machine);

@@ -56,7 +56,7 @@ final class Clocks {
                             () -> trueMs + wallErrorMs,
                             this::elapsedMs,
                             ids::size,
-                            () -> Math.min(replicas, ids.size()) / 2 + 1,
+                            agreeing -> agreeing.size() > Math.min(replicas, ids.size()) / 2,
                             next -> saved = next),
                     saved);
         }
