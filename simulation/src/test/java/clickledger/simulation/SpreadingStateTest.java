@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.SavedShard;
+import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.explain.Search;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
@@ -23,13 +24,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -228,7 +232,7 @@ class SpreadingStateTest {
                             if (!context.shard().equals(ShardId.click(0)) || !trigger.fires(context)) {
                                 return save.apply(right);
                             }
-                            wrong.add(withWrongListing(right));
+                            wrong.add(withWrongListing(right, List::getLast));
                             // The second comes at once, at an entry of which the others know nothing.
                             return context.save(wrong.getFirst())
                                     .thenCompose(_ -> context.save(
@@ -242,6 +246,41 @@ class SpreadingStateTest {
 
         assertThat(trigger.victim().disk().checkpoint().state())
                 .isNotEqualTo(wrong.getFirst().state());
+    }
+
+    @Test
+    void norThoughItsStoredCheckpointHasARightClaimOfThatName() {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        ShardId clicks = ShardId.click(0);
+        List<Checkpoint> wrong = new ArrayList<>();
+        Schedule schedule = new Schedule(
+                SEED,
+                Setup.small(16, false, 200),
+                real -> (context, checkpoint) -> real.open(
+                        Interposer.wrap(ReplicaContext.class, context, "save", (argument, save) -> {
+                            if (!context.shard().equals(clicks) || !trigger.fires(context)) {
+                                return save.apply(argument);
+                            }
+                            wrong.add(withWrongListing((Checkpoint) argument, List::getFirst));
+                            return save.apply(wrong.getFirst());
+                        }),
+                        checkpoint));
+        World world = schedule.world();
+        send(schedule);
+        world.node(NEEDY).crash();
+        world.scheduler().runFor(10_000);
+        trigger.arm(world);
+        var _ = world.outside().callLeader(clicks, new SaveCheckpoint(), 5000);
+        assertThat(world.scheduler().runUntil(() -> !wrong.isEmpty(), 5000)).isTrue();
+        BooleanSupplier isStored = () -> Arrays.equals(
+                trigger.victim().disk().checkpoint().state(), wrong.getFirst().state());
+
+        assertThat(world.scheduler().runUntil(isStored, 15_000))
+                .as("the wrong checkpoint is stored")
+                .isFalse();
+        world.node(NEEDY).start();
+        schedule.auditEnd(schedule.sealAll());
+        new MendAudit(new Inspector(world)).runBeside(trigger.victim());
     }
 
     @Test
@@ -326,11 +365,8 @@ class SpreadingStateTest {
         return group;
     }
 
-    private static Checkpoint withWrongListing(Checkpoint right) {
-        String hash = Wire.decode(right.state(), SavedShard.class)
-                .archive()
-                .listed()
-                .getLast()
+    private static Checkpoint withWrongListing(Checkpoint right, Function<List<ArchivedSegment>, ArchivedSegment> which) {
+        String hash = which.apply(Wire.decode(right.state(), SavedShard.class).archive().listed())
                 .attempts()
                 .sha256();
         byte[] state = right.state().clone();

@@ -78,8 +78,8 @@ final class Witness {
 
     private final Set<Integer> beingAsked = new HashSet<>();
 
-    /** The names of the stored checkpoint's claims, which no replay makes again. */
-    private Set<String> stored = Set.of();
+    /** The stored checkpoint's claims by name, which no replay makes again. A replay does undo another claim of such a name. */
+    private Map<String, Claim> stored = Map.of();
 
     private CompletableFuture<Done> pause = Steps.done();
     private long pauseMs = FIRST_MS;
@@ -114,7 +114,7 @@ final class Witness {
 
     /** These are the claims of the checkpoint from which the next run may start. */
     void stored(List<Claim> claims) {
-        stored = claims.stream().map(Claim::name).collect(Collectors.toSet());
+        stored = claims.stream().collect(Collectors.toMap(Claim::name, claim -> claim, (_, later) -> later));
     }
 
     /** Stops asking about the state of a checkpoint that is passed over. The others may have taken none at its entry. */
@@ -327,7 +327,8 @@ final class Witness {
     }
 
     private boolean isStored(Claim claim) {
-        return stored.contains(Objects.requireNonNullElse(disguisedFile(claim.name()), claim.name()));
+        Claim first = stored.get(Objects.requireNonNullElse(disguisedFile(claim.name()), claim.name()));
+        return first != null && (first.equals(claim) || secondName(first).equals(claim.name()));
     }
 
     /** The file, if this is the claim on its second checksum. */
