@@ -135,6 +135,24 @@ class AbsentFilesTest {
     }
 
     @Test
+    void alsoIfTheyCameWhileItsReplicaDidNotRun() {
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(node -> COLD.forEach(node.dataDisk()::takeTargetAway));
+        first.setScrubsSlowly(true);
+        world.nodes().forEach(Node::start);
+        await(first::ready);
+        scheduler.runFor(10_000);
+        first.crash();
+        world.nodes().forEach(node -> node.dataDisk().bringTargetsBack());
+        first.start();
+        await(first::ready);
+
+        scheduler.runFor(10_000);
+
+        assertThat(first.report().damagedFiles()).isEmpty();
+    }
+
+    @Test
     void noReplicaMovesWhileTheColdDiskIsAway() {
         writeTheDays(4);
         List<Member> before = world.group(SHARD).members();

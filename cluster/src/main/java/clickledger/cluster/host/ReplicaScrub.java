@@ -93,8 +93,12 @@ final class ReplicaScrub {
         logDueMs = loop.elapsedMs();
     }
 
-    /** It goes on until the run ends. */
-    void start(List<NamedFile> knownToBeLost) {
+    /**
+     * It goes on until the run ends.
+     *
+     * @param firstLook for the files that an earlier run left unrepaired. They may have come since, and the status names them meanwhile
+     */
+    void start(List<NamedFile> knownToBeLost, Pacer.Pace firstLook) {
         knownToBeLost.stream().limit(MAX_UNREPAIRED).forEach(unrepaired::add);
         saving = orWarn(
                 "its progress", subject.blocking(folder::readScrubProgress).thenAccept(progress -> {
@@ -105,7 +109,8 @@ final class ReplicaScrub {
                 }));
         Futures.orLog(saving.thenRun(() -> {
             repeat(() -> recentPass().thenCompose(_ -> loop.after(REST_MS)));
-            repeat(() -> retryUnrepaired().thenCompose(_ -> loop.after(REST_MS)));
+            Futures.orLog(orWarn("its files", retryUnrepaired(firstLook))
+                    .thenRun(() -> repeat(() -> loop.after(REST_MS).thenCompose(_ -> retryUnrepaired(pace)))));
             repeat(() -> loop.after(LONG_REST_MS).thenCompose(_ -> wholePass()));
         }));
     }
@@ -223,12 +228,12 @@ final class ReplicaScrub {
         return orWarn(named.file().name(), check(named, pace));
     }
 
-    private CompletableFuture<?> retryUnrepaired() {
+    private CompletableFuture<?> retryUnrepaired(Pacer.Pace at) {
         Deque<NamedFile> files = new ArrayDeque<>(unrepaired);
         // Whether a restart would help is the same for all the files of a day, and costs reading the others'
         // checkpoints.
         Set<FileRef> asked = new HashSet<>();
-        return Steps.drain(files, file -> orWarn(file.file().name(), check(file, pace, asked.add(file.listed()))));
+        return Steps.drain(files, file -> orWarn(file.file().name(), check(file, at, asked.add(file.listed()))));
     }
 
     private CompletableFuture<Done> repair(NamedFile named, boolean mayStop) {

@@ -72,7 +72,7 @@ final class Scrubber {
             running = new Running(run);
             scrubs.put(run, running);
             Futures.orLog(loop.adopt(run.ending).thenRun(() -> scrubs.remove(run)));
-            running.scrub.start(run.recovered.lost());
+            running.scrub.start(run.recovered.lost(), services.catchUpPace().until(run.ending::isDone));
             running.census.start(run.recovered.unseen());
         }
         return running;

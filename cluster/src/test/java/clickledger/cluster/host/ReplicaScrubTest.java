@@ -233,7 +233,8 @@ class ReplicaScrubTest {
 
     private void start() {
         run = new Run();
-        new ReplicaScrub(loop, folder, store, new Pacer(loop, RATE), run).start(List.of());
+        Pacer pacer = new Pacer(loop, RATE);
+        new ReplicaScrub(loop, folder, store, pacer, run).start(List.of(), pacer.until(run::hasEnded));
     }
 
     private FileStore files() {
