@@ -23,6 +23,11 @@ class ForkTest {
     }
 
     @Test
+    void alsoBeforeAnUpgradeIsFinished() {
+        LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 1).putBackMachine(0));
+    }
+
+    @Test
     @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheWitnessIsAwayForOverADay() {
         new ForkSchedule(1).putBackMachine(25 * 3_600_000L);

@@ -2,8 +2,10 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -63,15 +65,13 @@ final class ForkWatch {
 
     void check(RaftMember member) {
         OptionalInt leader = member.estrangedLeader();
-        if (leader.isEmpty()
-                || services.nowMs() < nextAskMs
-                || services.peers().directory().formatVersion() < 2) {
+        if (leader.isEmpty() || services.nowMs() < nextAskMs) {
             return;
         }
         nextAskMs = services.nowMs() + INTERVAL_MS;
         long term = member.status().term();
         Base committed = member.log().baseAt(member.log().commitIndex());
-        Futures.mayBeRefused(ask(services, leader.getAsInt(), member, committed).thenAccept(answer -> {
+        Futures.mayBeRefused(askIfItSpeaksVersion2(leader.getAsInt(), member, committed).thenAccept(answer -> {
             if (answer.lacksEntry()
                     && member.status().term() == term
                     && member.log().commitIndex() == committed.index()
@@ -79,5 +79,18 @@ final class ForkWatch {
                 onFork.accept(new Fork(leader.getAsInt(), answer));
             }
         }));
+    }
+
+    /** Before an upgrade is finished, the leader may run a release that doesn't know the question. */
+    private CompletableFuture<Answer> askIfItSpeaksVersion2(int leader, RaftMember member, Base entry) {
+        if (services.peers().directory().formatVersion() >= 2) {
+            return ask(services, leader, member, entry);
+        }
+        return services.loop()
+                .adopt(services.shards().callNode(leader, new ReleaseReport.Read(), INTERVAL_MS))
+                .thenCompose(release -> release.newestFormat() >= 2
+                        ? ask(services, leader, member, entry)
+                        : CompletableFuture.failedFuture(
+                                new Refusal(Refusal.Code.UNAVAILABLE, "node " + leader + " runs an earlier release")));
     }
 }
