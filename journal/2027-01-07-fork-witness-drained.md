@@ -22,7 +22,7 @@ The question about the leader's log is a message of format version 2, and under 
 That costs each replica that leaves before `upgrade finish` a checkpoint of its leader, and a second or two. `DrainedReplicaTest.aWitnessLosesNoClickBeforeAnUpgradeIsFinished` failed before. It was not run against a node of 62b83da.
 
 Of 200 such schedules 190 passed. Nine missed a confirmed void, as did 8 of 200 with no drain: version 1 rescues no verdict of the last entry, since it keeps no trace of a retraction that missed one. In one, the machine that was
-put back copied the witness's checkpoint and did not serve again, since nothing finds a fork under version 1.
+put back copied the witness's checkpoint and did not serve again, since nothing found a fork under version 1. That [has been fixed](2027-01-08-fork-unseen-under-version-1.md).
 On a later build 23 of 400 missed a void, and none stayed unready. `DrainedReplicaTest.norAVoid` is expected to fail on the void. Version 1 is frozen, so it can't gain that trace; to rescue the verdict without it
 would bring back [a void behind its own undo](2027-01-07-void-stored-behind-its-undo.md).
 
