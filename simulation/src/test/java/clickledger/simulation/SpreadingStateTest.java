@@ -365,8 +365,10 @@ class SpreadingStateTest {
         return group;
     }
 
-    private static Checkpoint withWrongListing(Checkpoint right, Function<List<ArchivedSegment>, ArchivedSegment> which) {
-        String hash = which.apply(Wire.decode(right.state(), SavedShard.class).archive().listed())
+    private static Checkpoint withWrongListing(
+            Checkpoint right, Function<List<ArchivedSegment>, ArchivedSegment> which) {
+        String hash = which.apply(
+                        Wire.decode(right.state(), SavedShard.class).archive().listed())
                 .attempts()
                 .sha256();
         byte[] state = right.state().clone();

@@ -71,14 +71,15 @@ final class ForkWatch {
         nextAskMs = services.nowMs() + INTERVAL_MS;
         long term = member.status().term();
         Base committed = member.log().baseAt(member.log().commitIndex());
-        Futures.mayBeRefused(askIfItSpeaksVersion2(leader.getAsInt(), member, committed).thenAccept(answer -> {
-            if (answer.lacksEntry()
-                    && member.status().term() == term
-                    && member.log().commitIndex() == committed.index()
-                    && member.estrangedLeader().equals(leader)) {
-                onFork.accept(new Fork(leader.getAsInt(), answer));
-            }
-        }));
+        Futures.mayBeRefused(askIfItSpeaksVersion2(leader.getAsInt(), member, committed)
+                .thenAccept(answer -> {
+                    if (answer.lacksEntry()
+                            && member.status().term() == term
+                            && member.log().commitIndex() == committed.index()
+                            && member.estrangedLeader().equals(leader)) {
+                        onFork.accept(new Fork(leader.getAsInt(), answer));
+                    }
+                }));
     }
 
     /** Before an upgrade is finished, the leader may run a release that doesn't know the question. */

@@ -35,6 +35,10 @@ public final class Archive {
     }
 
     private static final int MAX_UNLISTED_SEGMENTS = 32;
+
+    /** Writes that are under way can roll a few segments past that limit. */
+    private static final int MAX_REPEATED_SEGMENTS = 2 * MAX_UNLISTED_SEGMENTS;
+
     private static final int MANIFEST_PAGE_SEGMENTS = 4096;
     private static final long ROLL_POLL_MS = 20;
     private static final int ROLL_POLLS = 100;
@@ -54,6 +58,9 @@ public final class Archive {
     private final Queue<ArchivedSegment> owed = new ConcurrentLinkedQueue<>();
 
     private @Nullable Lister lister;
+
+    /** Whether the log has shown that it has the listings which the checkpoint had. */
+    private boolean logHasListings;
 
     public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
         this.context = context;
@@ -79,6 +86,7 @@ public final class Archive {
 
     public void apply(Listing listing) {
         for (ArchivedSegment segment : listing.segments()) {
+            logHasListings |= segment.number() >= listedAtStart - 1;
             if (catalog.list(segment)) {
                 copies.settle(segment);
                 if (!copies.holdsListed(segment.number())
@@ -117,7 +125,7 @@ public final class Archive {
         if (lister != null) {
             lister.stop();
         }
-        lister = leading ? new Lister(context, catalog, owner::propose) : null;
+        lister = leading ? new Lister(context, catalog, listing -> owner.propose(withRepeats(listing))) : null;
         wakeLister();
     }
 
@@ -190,6 +198,17 @@ public final class Archive {
         return number < listedAtStart
                 ? CompletableFuture.completedFuture(Objects.requireNonNull(catalog.listed(number)))
                 : copies.whenHeld(number);
+    }
+
+    /** A checkpoint runs ahead of its entry by some listings. If a fork took those from the log, the other replicas could list no more. */
+    private Listing withRepeats(Listing listing) {
+        if (logHasListings) {
+            return listing;
+        }
+        Stream<ArchivedSegment> repeats = LongStream.range(
+                        Math.max(catalog.days().endSegment(), listedAtStart - MAX_REPEATED_SEGMENTS), listedAtStart)
+                .mapToObj(number -> Objects.requireNonNull(catalog.listed(number)));
+        return new Listing(Stream.concat(repeats, listing.segments().stream()).toList());
     }
 
     private void closeDayIfDue() {
