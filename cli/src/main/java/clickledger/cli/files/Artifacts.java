@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Artifacts {
     private static final Set<String> NULLS = Set.of("NULL", "null", "\\N", "NaN", "nan", "NaT", "<NA>", "None", "#N/A");
 
+    /** Trackers number their macros, as in {@code aff_sub2}. An id in brackets has more digits. */
+    private static final String MACRO_NAME = "[a-z_.-]+(\\d{1,2}[a-z_.-]*)?";
+
     private record Kind(Pattern pattern, String diagnosis) {
         Kind(String regex, String diagnosis) {
             this(Pattern.compile(regex), diagnosis);
@@ -25,8 +28,8 @@ final class Artifacts {
                     "is a mark for no value"),
             new Kind("#[A-Z/0_ ]+[!?]|#N/?[A-Z]{1,2}|#GETTING_DATA|#Error|#{2,}|Err:\\d+", "is a spreadsheet's error"),
             new Kind(
-                    "\\$?\\{+ ?[A-Za-z_.]+ ?}+|%+[A-Za-z_]+%+|__[A-Z_]+__|\\[[A-Z_]+]"
-                            + "|(?i:(%24|\\$)?(%[57]B)+[a-z_.]+(%[57]D)+|[\\W_]*click[\\W_]*id[\\W_]*)",
+                    "(?i:\\$?\\{+ ?NAME ?}+|%+NAME%+|\\[NAME]|(%24|\\$)?(%[57]B)+NAME(%[57]D)+|[\\W_]*click[\\W_]*id[\\W_]*)"
+                            .replace("NAME", MACRO_NAME) + "|__[A-Z_]+\\d{0,2}__",
                     "is a placeholder that was not filled in"),
             new Kind(
                     "-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+",
@@ -39,7 +42,7 @@ final class Artifacts {
                     "is wrapped in a program's notation; write only the id"));
 
     /** Most ids match this, and need no closer look. No artifact does. */
-    private static final Pattern ORDINARY = Pattern.compile("[\\w-]*\\d[\\w-]*");
+    private static final Pattern ORDINARY = Pattern.compile("(?!__)[\\w-]*\\d[\\w-]*");
 
     private Artifacts() {}
 

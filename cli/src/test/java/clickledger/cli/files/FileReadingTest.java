@@ -229,6 +229,12 @@ class FileReadingTest {
             <click-id>             | placeholder
             @CLICK_ID@             | placeholder
             ${GCLID}               | placeholder
+            {aff_sub2}             | placeholder
+            %7Bsub1%7D             | placeholder
+            {transaction-id}       | placeholder
+            [gclid]                | placeholder
+            __SUB1__               | placeholder
+            %%s2s_id%%             | placeholder
             1.0000169349117864e+19 | was rounded
             1.0000169349117864E19  | was rounded
             1e+19                  | was rounded
@@ -266,6 +272,8 @@ class FileReadingTest {
                 "-8446574724591687616",
                 "1799150403.17",
                 "{0194F6C2-01}",
+                "{A194F6C2-01}",
+                "[a1b2]",
                 "#17",
                 "'a",
                 "a+b/c=="
