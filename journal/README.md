@@ -118,7 +118,7 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A large entry on a thin link made a sound leader step down](2027-01-07-large-entry-thin-link.md)
 - [A large request's verdicts were judged out of order (K17)](2027-01-07-large-request-order.md)
 - [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
-- [A late copy of a wrong archive file replaces a checked one (open)](2027-01-07-late-copy.md)
+- [A late copy of a wrong archive file replaced a checked one](2027-01-07-late-copy.md)
 - [An answered change of the nodes was made again, and undid a newer one](2027-01-07-late-roster-change.md)
 - [Rows below a later CSV header were read by the old columns](2027-01-07-later-header-taken-for-a-row.md)
 - [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)
@@ -295,3 +295,14 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A wrong index of old rows stayed on its node](2027-01-07-wrong-index-that-stays.md)
 - [A wrong value that was copied before it was compared](2027-01-07-wrong-state-that-spreads.md)
 - [A wrong void and its retraction stayed in a click's story](2027-01-07-wrong-void-that-cancels.md)
+- [The consent stayed on a drained node, and a survivor was called lacking](2027-01-08-after-lost-disks.md)
+- [The console could not retract a recent void of a click over 62 days old](2027-01-08-console-old-click.md)
+- [A wrong checkpoint was stored though another replica objected](2027-01-08-disputed-claim-with-a-stored-name.md)
+- [`feed --follow` exited when its only node restarted](2027-01-08-feed-follow-exits.md)
+- [Before `upgrade finish`, a forked replica never served again](2027-01-08-fork-unseen-under-version-1.md)
+- [After a fork, a replica's manifest never grew again](2027-01-08-listing-of-a-lost-history.md)
+- [A retraction that was answered `unavailable` had left its miss](2027-01-08-miss-behind-unavailable.md)
+- [A numbered macro passed for a click id](2027-01-08-numbered-macros.md)
+- [While the cold disk hung, an idle click shard held up every rule](2027-01-08-rules-wait-for-a-cold-mark.md)
+- [A row with one value too many was read shifted](2027-01-08-shifted-row.md)
+- [After a restart, the status named files that had come](2027-01-08-stale-list-of-unrepaired-files.md)

@@ -29,7 +29,8 @@ final class Artifacts {
             new Kind("#[A-Z/0_ ]+[!?]|#N/?[A-Z]{1,2}|#GETTING_DATA|#Error|#{2,}|Err:\\d+", "is a spreadsheet's error"),
             new Kind(
                     "(?i:\\$?\\{+ ?NAME ?}+|%+NAME%+|\\[NAME]|(%24|\\$)?(%[57]B)+NAME(%[57]D)+|[\\W_]*click[\\W_]*id[\\W_]*)"
-                            .replace("NAME", MACRO_NAME) + "|__[A-Z_]+\\d{0,2}__",
+                                    .replace("NAME", MACRO_NAME)
+                            + "|__[A-Z_]+\\d{0,2}__",
                     "is a placeholder that was not filled in"),
             new Kind(
                     "-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+",
