@@ -10,7 +10,7 @@ retracted until its click is 120 days old. And the answer `no_void` for a former
 
 **Fix.** `GET /v1/verdicts` lists an id's verdicts without its attempts, and names the clicks on which a void stands that is too old to be listed. The command reads it where
 the story is too old, and goes on as for any click. A row is bad if a void of the file keeps its click void and can't be retracted, or if one stands that is no longer listed.
-A stored retraction that came too late no longer counts as a withdrawal. A story that is refused for too many attempts leaves the row unconfirmed.
+A stored retraction that came too late no longer counts as a withdrawal.
 
 | option | why not |
 |---|---|
@@ -21,4 +21,4 @@ A stored retraction that came too late no longer counts as a withdrawal. A story
 An unlisted void fails the row even if a rule or another file gave it, since its id is gone. With no attempts to go by, a row that never voided anything
 means the voided click that is nearest to its time, within the horizon.
 
-**Tests.** `OldVoidFilesTest`. No test covers the refusal before the upgrade is finished, the late retraction, or the story with too many attempts.
+**Tests.** `OldVoidFilesTest`. No test covers the refusal before the upgrade is finished, or the late retraction. [Three gaps](2027-01-08-gaps-in-retracting-old-voids.md) were found later.

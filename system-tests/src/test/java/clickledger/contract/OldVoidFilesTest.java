@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ class OldVoidFilesTest {
     static Path folder;
 
     private static ManualCluster cluster;
+    private static Command spamSentAgain;
 
     @BeforeAll
     static void voidOverSeventyDays() throws IOException {
@@ -33,17 +36,28 @@ class OldVoidFilesTest {
         store("forgotten", 3, day(0));
         store("reused", 4, day(0));
         send("forgotten", day(0).plusSeconds(1)).succeeded();
+        store("resent", 7, day(0));
+        send("resent", null).succeeded();
         cluster.setClock(day(2));
         store("reused", 5, day(2));
+        // On day 70 this void is over 62 days old, and its click is not.
+        Instant waitedFor = day(8).plus(Duration.ofHours(12));
+        cluster.setClock(waitedFor.minus(Duration.ofHours(23)));
+        assertThat(send("waited", null).exitCode()).isOne();
+        cluster.setClock(waitedFor);
+        store("waited", 8, waitedFor);
         cluster.setClock(day(9));
+        send("resent", null).succeeded();
         store("expired", 6, day(9));
         send("expired", day(9).plusSeconds(1)).succeeded();
 
         cluster.setClock(day(40));
         send("mended", day(0).plusSeconds(1)).succeeded();
-        for (String clickId : List.of("mended", "shared", "forgotten", "reused")) {
+        for (String clickId : List.of("mended", "shared", "forgotten", "reused", "resent")) {
             send(clickId, day(0)).succeeded();
         }
+        send("waited", waitedFor.plusSeconds(1)).succeeded();
+        send("waited", waitedFor).succeeded();
         send("reused", day(2)).succeeded();
         send("expired", day(9)).succeeded();
         String secret = Command.run(cluster.local().directory(), "token", "create", "second", "--role=fraud")
@@ -51,6 +65,12 @@ class OldVoidFilesTest {
                 .out();
         send("shared", day(0), "--token-file=" + Files.writeString(folder.resolve("token"), secret))
                 .succeeded();
+        for (int half = 0; half < 2; half++) {
+            cluster.store("/v1/clicks", Collections.nCopies(10_000, click("spam", 9, 7, day(40).toString(), 1000)));
+        }
+        send("spam", null).succeeded();
+        cluster.setClock(day(42));
+        spamSentAgain = send("spam", null);
         cluster.setClock(day(70));
     }
 
@@ -87,7 +107,33 @@ class OldVoidFilesTest {
         assertStaysVoid("forgotten", day(0), 3, "over 60 days old");
     }
 
-    private static void assertStaysVoid(String clickId, Instant time, long advertiser, String why) throws IOException {
+    @Test
+    void anUnlistedVoidFailsItThoughTheClickStillHasAStory() throws IOException {
+        assertStaysVoid("waited", day(8).plus(Duration.ofHours(12)), 8, "over 60 days old");
+    }
+
+    @Test
+    void aRepeatOfAnUnlistedVoidHidesNoOtherVoidOfTheFile() throws IOException {
+        assertStaysVoid("resent", null, 7, "over 60 days old");
+        assertThat(cluster.node(1).get("/v1/verdicts?click_id=resent").json().get("verdicts"))
+                .anyMatch(verdict -> verdict.get("action").asString().equals("retract")
+                        && verdict.get("status").asString().equals("accepted"));
+    }
+
+    @Test
+    void anIdWithTooManyAttemptsForAStoryIsRetracted() throws IOException {
+        send("spam", null, "--retract").succeeded();
+        assertThat(clicksOf(9)).isOne();
+        send("spam", null, "--retract").succeeded();
+    }
+
+    @Test
+    void aRepeatThatCanNeverBeCheckedIsBadAndNotUnconfirmed() {
+        assertThat(spamSentAgain.out()).contains("1 bad, 0 unconfirmed");
+        assertThat(spamSentAgain.err()).contains("too many attempts", "event_time");
+    }
+
+    private static void assertStaysVoid(String clickId, @Nullable Instant time, long advertiser, String why) throws IOException {
         for (int run = 0; run < 2; run++) {
             Command retracted = send(clickId, time, "--retract");
             assertThat(retracted.exitCode()).isOne();
@@ -104,12 +150,12 @@ class OldVoidFilesTest {
         cluster.store("/v1/clicks", List.of(click(clickId, advertiser, 7, time.toString(), 1000)));
     }
 
-    private static Command send(String clickId, Instant time) throws IOException {
+    private static Command send(String clickId, @Nullable Instant time) throws IOException {
         return send(clickId, time, "--reason=bot");
     }
 
-    private static Command send(String clickId, Instant time, String option) throws IOException {
-        Path file = Files.write(folder.resolve(clickId + ".csv"), List.of("click_id,event_time", clickId + "," + time));
+    private static Command send(String clickId, @Nullable Instant time, String option) throws IOException {
+        Path file = Files.write(folder.resolve(clickId + ".csv"), List.of("click_id,event_time", clickId + "," + (time == null ? "" : time)));
         return Command.run(cluster.local().directory(), "void", file.toString(), option);
     }
 

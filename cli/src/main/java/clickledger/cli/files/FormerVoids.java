@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -218,7 +218,12 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
         return own.hasNonNull("click_event_time")
                 ? storyAtAnyAge(
                         row.clickId(), Instant.parse(own.get("click_event_time").asString()))
-                : hasFoundNoClick(story, own) ? story : MissingNode.getInstance();
+                : hasFoundNoClick(story, own) || namesNoClick(story, own) ? story : MissingNode.getInstance();
+    }
+
+    /** A repeat may outlast its void, and only a story's attempts could place it. */
+    private static boolean namesNoClick(JsonNode story, JsonNode verdict) {
+        return !tookEffectOrWaited(verdict) && !story.has("attempts");
     }
 
     private static boolean hasFoundNoClick(JsonNode story, JsonNode verdict) {
@@ -291,12 +296,23 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
 
     /** Missing if the id is unknown, or the click too old. */
     private JsonNode story(String clickId, @Nullable Instant eventTime) {
-        return storyOr(clickId, eventTime, MissingNode::getInstance);
+        return storyOr(clickId, eventTime, refusal -> {
+            if (hasTooManyAttempts(refusal)) {
+                throw refusal;
+            }
+            return MissingNode.getInstance();
+        });
     }
 
-    /** A click's story ends after 62 days, when its voids may still be new. Then they tell which clicks there are. */
+    /** The id's latest click can't be told then, however often it is asked for. */
+    static boolean hasTooManyAttempts(ApiException refusal) {
+        return NOT_FOUND.equals(refusal.code())
+                && String.valueOf(refusal.getMessage()).contains(TOO_MANY);
+    }
+
+    /** A click's story ends after 62 days, when its voids may still be new, or may have too many attempts. Then its voids tell which clicks there are. */
     private JsonNode storyAtAnyAge(String clickId, @Nullable Instant eventTime) {
-        return storyOr(clickId, eventTime, () -> {
+        return storyOr(clickId, eventTime, _ -> {
             ObjectNode listed = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8))
                     .asObject();
             Stream<Instant> clicks = Stream.concat(
@@ -316,17 +332,18 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
         return Duration.between(one, other).abs().toMillis();
     }
 
-    private JsonNode storyOr(String clickId, @Nullable Instant eventTime, Supplier<JsonNode> ifTooOld) {
+    private JsonNode storyOr(String clickId, @Nullable Instant eventTime, Function<ApiException, JsonNode> ifUntold) {
         try {
             return client.get("/v1/clicks?click_id=" + URLEncoder.encode(clickId, UTF_8)
                     + (eventTime == null ? "" : "&event_time=" + eventTime.toEpochMilli()));
         } catch (ApiException failure) {
             // A proxy's 404 says nothing of the id. A node has one code for all stories that it can't tell.
-            String why = String.valueOf(failure.getMessage());
-            if (!NOT_FOUND.equals(failure.code()) || why.contains(TOO_MANY)) {
+            if (!NOT_FOUND.equals(failure.code())) {
                 throw failure;
             }
-            return why.contains(TOO_OLD) ? ifTooOld.get() : MissingNode.getInstance();
+            return String.valueOf(failure.getMessage()).contains(TOO_OLD) || hasTooManyAttempts(failure)
+                    ? ifUntold.apply(failure)
+                    : MissingNode.getInstance();
         }
     }
 

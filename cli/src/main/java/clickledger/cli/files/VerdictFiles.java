@@ -48,6 +48,7 @@ public record VerdictFiles(
             @JsonIgnore int retractionsAbove) {}
 
     private static final String STAYS_VOID = "stays_void";
+    private static final Outcome UNLISTED = tooOld("a void that may be this file's");
     private static final int FAILED = 3;
     private static final int LOOK_UPS_AT_ONCE = 16;
 
@@ -196,7 +197,7 @@ public record VerdictFiles(
             }
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = outcome.thenComposeAsync(
-                        soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar), lookUps);
+                        soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar, lookUps), lookUps);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
                 outcome = outcome.thenCompose(answered ->
@@ -244,6 +245,13 @@ public record VerdictFiles(
                                     + " to void that too, give its event_time or a new --verdict-id")
                     : duplicate;
         } catch (ApiException failure) {
+            if (FormerVoids.hasTooManyAttempts(failure)) {
+                return new Outcome(
+                        Outcome.Status.REJECTED,
+                        "conflict",
+                        "it repeats this file's void, and the id has too many attempts to tell whether a later click"
+                                + " with it is billed; give the row its event_time");
+            }
             return new Outcome(
                     Outcome.Status.RETRY, "unknown", "can't tell which click it has voided: " + failure.getMessage());
         }
@@ -258,7 +266,7 @@ public record VerdictFiles(
         }
     }
 
-    private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar) {
+    private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar, Executor lookUps) {
         CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(soFar);
         try {
             if (weight(soFar) == FAILED) {
@@ -270,16 +278,31 @@ public record VerdictFiles(
             }
             outcome = retractAlso(former.client(), row, standing, outcome);
             if (standing.hasUnlisted()) {
-                outcome = outcome.thenApply(own -> weightier(own, tooOld("a void that may be this file's")));
+                outcome = outcome.thenApply(own -> weightier(own, UNLISTED));
+            } else if (!standing.own().isEmpty()) {
+                // A click's story shows an unlisted void only once no listed one stands.
+                outcome = outcome.thenApplyAsync(own -> failedIfUnlisted(former, row, own), lookUps);
             }
             FormerVoids.Other other = standing.doubtful();
             return other == null ? outcome : outcome.thenApply(own -> weightier(own, staysVoid(former.ids(), other)));
         } catch (ApiException failure) {
-            return CompletableFuture.completedFuture(new Outcome(
-                    Outcome.Status.RETRY,
-                    "unknown",
-                    "can't tell whether this file has another void on the click: " + failure.getMessage()));
+            return CompletableFuture.completedFuture(mayHaveAnother(failure));
         }
+    }
+
+    private static Outcome failedIfUnlisted(FormerVoids former, Verdict row, Outcome soFar) {
+        try {
+            return weight(soFar) != FAILED && former.of(row).hasUnlisted() ? UNLISTED : soFar;
+        } catch (ApiException failure) {
+            return mayHaveAnother(failure);
+        }
+    }
+
+    private static Outcome mayHaveAnother(ApiException failure) {
+        return new Outcome(
+                Outcome.Status.RETRY,
+                "unknown",
+                "can't tell whether this file has another void on the click: " + failure.getMessage());
     }
 
     /** Only the user knows whether that was this file, sent again, or another. */
