@@ -20,3 +20,5 @@ gets the rejection. No try begins once one has been answered. The mark stays on 
 
 **Tests.** `RouterTest.aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt`, which failed before, has real routers and scripted leaders, so it shows the
 answer, and not the later count. Also `aRejectionStandsOnceNoTryOfItsCallCanHaveBeenStored`, and `GatewayTest.aRejectionThatAnotherTryMayUndoIsToBeSentAgain`.
+
+**What it left.** The sender's repeat could still be rejected while the first try was held. [The client now heeds that](2027-01-08-client-forgets-an-unknown-try.md).

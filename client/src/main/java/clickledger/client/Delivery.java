@@ -4,9 +4,11 @@ import clickledger.client.Outcome.Status;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
+import clickledger.client.http.NotSentException;
 import clickledger.client.http.Response;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Locale;
@@ -28,12 +30,20 @@ final class Delivery extends Retried<BatchResult> {
 
     private static final Duration SLOWEST_START = Duration.ofSeconds(10);
 
+    /** The rejections that a try at another moment need not get. */
+    private static final Set<String> PASSING_REJECTIONS = Set.of("too_old", "in_future", "ambiguous", "too_many_waiting");
+
+    private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable");
+
     private final Batch batch;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
 
     /** The click ids whose shards asked for a retry. They wait until all others have been in a part. */
     private final Set<String> putOff = new HashSet<>();
+
+    /** The items of which a try may have been stored, or may yet be. */
+    private final BitSet inDoubt = new BitSet(0);
 
     private int[] unconfirmed;
     private int[] sent = new int[0];
@@ -66,6 +76,9 @@ final class Delivery extends Retried<BatchResult> {
             read(response);
         } else if (failure != null) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", failure.getMessage()));
+            if (!(failure instanceof NotSentException)) {
+                Arrays.stream(sent).forEach(inDoubt::set);
+            }
         }
         if (failure instanceof NoAnswerException) {
             // The link may be too slow for this batch, so it gets all the time that a node would give it.
@@ -116,10 +129,14 @@ final class Delivery extends Retried<BatchResult> {
             }
             setAll(sent, Outcome.ACCEPTED);
             for (JsonNode item : results) {
-                outcomes[sent[item.required("index").asInt()]] = new Outcome(
+                int position = sent[item.required("index").asInt()];
+                outcomes[position] = new Outcome(
                         Status.valueOf(item.required("status").asString().toUpperCase(Locale.ROOT)),
                         item.path("code").stringValue(null),
                         item.path("detail").stringValue(null));
+                if (outcomes[position].status() == Status.RETRY && !saysNotStored(item)) {
+                    inDoubt.set(position);
+                }
             }
             if (sent.length < unconfirmed.length) {
                 Arrays.stream(sent)
@@ -131,9 +148,26 @@ final class Delivery extends Retried<BatchResult> {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
         } else if (mayPass) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
+            if (status >= 500 && !saysNotStored(answer)) {
+                Arrays.stream(sent).forEach(inDoubt::set);
+            }
         } else {
             throw status / 100 == 2 ? ApiException.notFromANode(response, "results") : ApiException.of(response);
         }
+    }
+
+    private static boolean saysNotStored(JsonNode itemOrProblem) {
+        return NOT_STORED.contains(itemOrProblem.path("code").stringValue(""));
+    }
+
+    /** No further try could tell what became of the earlier one, so the item is handed back. */
+    private static Outcome despiteEarlierTry(Outcome last) {
+        return last.status() == Status.REJECTED && PASSING_REJECTIONS.contains(String.valueOf(last.code()))
+                ? new Outcome(
+                        Status.RETRY,
+                        "unknown",
+                        "an earlier try may be stored, so keep its id, though the last was rejected: " + last.detail())
+                : last;
     }
 
     private void setAll(int[] positions, Outcome outcome) {
@@ -143,6 +177,7 @@ final class Delivery extends Retried<BatchResult> {
     }
 
     private void finish() {
+        inDoubt.stream().forEach(position -> outcomes[position] = despiteEarlierTry(outcomes[position]));
         result.complete(new BatchResult(Collections.unmodifiableList(Arrays.asList(outcomes)), requests));
     }
 }

@@ -76,6 +76,48 @@ class ClickLedgerClientTest {
     }
 
     @Test
+    void aRejectionThatAnEarlierTryMayUndoEndsAsUnconfirmed() throws IOException {
+        for (Answer lost : List.of(only(503, "retry", "unknown"), new Answer(504, "Gateway Timeout"))) {
+            for (String code : List.of("in_future", "too_old", "ambiguous", "too_many_waiting")) {
+                Outcome outcome = outcomeOf(lost, only(429, "retry", "overloaded"), only(422, "rejected", code));
+                assertThat(outcome.status()).as(code).isEqualTo(Status.RETRY);
+                assertThat(outcome.code()).isEqualTo("unknown");
+                assertThat(outcome.detail()).contains("an earlier try", "why");
+            }
+        }
+    }
+
+    @Test
+    void aRejectionStandsIfEveryTryGetsItOrNoOtherWasStored() throws IOException {
+        for (String code : List.of("invalid", "conflict", "no_void", "void_came_later")) {
+            assertThat(outcomeOf(only(503, "retry", "unknown"), only(422, "rejected", code)))
+                    .isEqualTo(new Outcome(Status.REJECTED, code, "why"));
+        }
+        assertThat(outcomeOf(
+                        only(503, "retry", "unavailable"),
+                        only(429, "retry", "overloaded"),
+                        new Answer(503, "{\"code\":\"unavailable\"}"),
+                        new Answer(408, "{}"),
+                        only(422, "rejected", "in_future")))
+                .isEqualTo(new Outcome(Status.REJECTED, "in_future", "why"));
+    }
+
+    private static Answer only(int httpStatus, String status, String code) {
+        return new Answer(httpStatus, """
+                {"accepted": 0, "results": [{"index": 0, "status": "%s", "code": "%s", "detail": "why"}]}""".formatted(status, code));
+    }
+
+    /** Of one click, which must be sent once for each answer and no more. */
+    private static Outcome outcomeOf(Answer... answers) throws IOException {
+        try (StubNode node = StubNode.answering(answers);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            Outcome outcome = client.submit(click("a")).join();
+            assertThat(node.received).hasSize(answers.length);
+            return outcome;
+        }
+    }
+
+    @Test
     void tellsOfEachTryWithItsStatusAndItems() throws IOException {
         Answer half = new Answer(
                 429,

@@ -71,6 +71,15 @@ class ExamplesBehindAProxyTest {
         assertThat(requests).hasValue(2);
     }
 
+    @Test
+    void pythonTellsThatAClickWhichWasRejectedAfterALostAnswerMayCount() throws Exception {
+        String rejected = """
+                {"accepted":0,"rejected":1,"results":[{"index":0,"status":"rejected","code":"in_future"}]}""";
+        HttpHandler firstIsLost = exchange -> reply(exchange, requests.getAndIncrement() == 0 ? 504 : 422, rejected);
+        assertThat(run(Example.PYTHON, firstIsLost).out()).contains("'may_count': True");
+        assertThat(run(Example.PYTHON, firstIsLost).out()).contains("'may_count': False");
+    }
+
     private Command run(Example example, HttpHandler answers) throws Exception {
         HttpServer proxy =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", answers);
