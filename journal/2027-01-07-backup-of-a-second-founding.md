@@ -16,7 +16,10 @@ That still passed a second founding that had stored more, once its own first day
 the files of the snapshot's last segment, whose names hold their hashes: the cluster's archive must have them, in its list or in that day's part. That also refuses a cluster that was put back and has stored more since.
 
 That left a snapshot with no seal, no attempt and no verdict, whose tokens and rules were pruned. Both tables only grow, so the control shard must now have the snapshot's last change of tokens and its last rule
-in the same places, and as many retractions. `alsoIfTheSnapshotHoldsOnlyTokens` failed before that.
+in the same places, and its retractions. `alsoIfTheSnapshotHoldsOnlyTokens` failed before that.
+
+Those were only counted at first. The next check of the fix, made by a model, put a cluster back and retracted another rule, and the backup went on. Each rule that the snapshot has as retracted must now be
+retracted in the cluster. That changes one field of `history`, in the unreleased format version 2. `theRetractionOfAnotherRuleDoesNotStandInForTheSnapshots` failed before.
 
 **Cost.** Two more reads of a checkpoint's state for each shard, and at times one of a part or a volume of tokens. A cluster that has lost a seal, a token or a rule in a fork, or has gone on from a survivor older than the snapshot, needs a new folder.
 

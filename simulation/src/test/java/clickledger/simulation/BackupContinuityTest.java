@@ -114,6 +114,24 @@ class BackupContinuityTest {
     }
 
     @Test
+    void theRetractionOfAnotherRuleDoesNotStandInForTheSnapshots() throws IOException {
+        Schedule putBack = found(1);
+        for (Schedule schedule : List.of(first, putBack)) {
+            createRule(schedule, "one");
+            createRule(schedule, "two");
+        }
+        new Inspector(first.world()).ask(ShardId.CONTROL, new RuleRequests.Retract(1, "test"));
+        backUpIdle(first);
+        new Inspector(putBack.world()).ask(ShardId.CONTROL, new RuleRequests.Retract(2, "test"));
+        outgrowTheSnapshotsLogs(putBack);
+        assertRefused(putBack, "lacks a rule or a retraction");
+
+        new Inspector(putBack.world()).ask(ShardId.CONTROL, new RuleRequests.Retract(1, "test"));
+        backUpIdle(putBack);
+        assertThat(folder.snapshots()).containsExactly("000002");
+    }
+
+    @Test
     void aSnapshotsTokensAreFoundOnceTheyAreInAVolume() throws IOException {
         createTokens(first, "a", 1);
         backUpIdle(first);
@@ -196,8 +214,12 @@ class BackupContinuityTest {
     }
 
     private void outgrowTheSnapshotsLogs() throws IOException {
+        outgrowTheSnapshotsLogs(second);
+    }
+
+    private void outgrowTheSnapshotsLogs(Schedule schedule) throws IOException {
         Snapshot snapshot = folder.read("000001");
-        Inspector inspector = new Inspector(second.world());
+        Inspector inspector = new Inspector(schedule.world());
         for (ShardId shard : snapshot.spec().allShards()) {
             long reached;
             do {
