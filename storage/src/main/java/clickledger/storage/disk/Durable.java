@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -97,7 +99,11 @@ public final class Durable {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
-            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNERS_FOLDER));
+            try {
+                Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNERS_FOLDER));
+            } catch (FileAlreadyExistsException e) {
+                throw new FileSystemException(e.getFile(), null, "must be a folder, but is a file or a link to nothing");
+            }
             syncDirectory(parent);
         }
     }
