@@ -31,7 +31,8 @@ final class Delivery extends Retried<BatchResult> {
     private static final Duration SLOWEST_START = Duration.ofSeconds(10);
 
     /** The rejections that a try at another moment need not get. */
-    private static final Set<String> PASSING_REJECTIONS = Set.of("too_old", "in_future", "ambiguous", "too_many_waiting");
+    private static final Set<String> PASSING_REJECTIONS =
+            Set.of("too_old", "in_future", "ambiguous", "too_many_waiting");
 
     private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable");
 

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -261,6 +262,23 @@ class BackupAndRestoreTest {
         assertThat(clickledger("restore --from", backups, "--dir", folder.resolve("old"))
                         .err())
                 .contains("holds a cluster already");
+    }
+
+    @Test
+    void soCanOneThatEndedWhileItWroteTheNodesFolders(@TempDir Path out) throws IOException {
+        Path obstacle = Files.createDirectory(out.resolve("admin.token.draft"));
+        int port = Ports.free();
+        Supplier<Command> restore =
+                () -> clickledger("restore --nodes 1 --from", backups, "--dir", out, "--port", port);
+        assertThat(restore.get().exitCode()).isOne();
+        assertThat(out.resolve("node-1/config")).exists();
+        Files.delete(obstacle);
+
+        Path used = Files.createDirectory(out.resolve("node-1/data"));
+        assertThat(restore.get().err()).contains("holds nodes' folders");
+        Files.delete(used);
+
+        restore.get().succeeded();
     }
 
     @Test

@@ -133,7 +133,8 @@ class OldVoidFilesTest {
         assertThat(spamSentAgain.err()).contains("too many attempts", "event_time");
     }
 
-    private static void assertStaysVoid(String clickId, @Nullable Instant time, long advertiser, String why) throws IOException {
+    private static void assertStaysVoid(String clickId, @Nullable Instant time, long advertiser, String why)
+            throws IOException {
         for (int run = 0; run < 2; run++) {
             Command retracted = send(clickId, time, "--retract");
             assertThat(retracted.exitCode()).isOne();
@@ -155,7 +156,9 @@ class OldVoidFilesTest {
     }
 
     private static Command send(String clickId, @Nullable Instant time, String option) throws IOException {
-        Path file = Files.write(folder.resolve(clickId + ".csv"), List.of("click_id,event_time", clickId + "," + (time == null ? "" : time)));
+        Path file = Files.write(
+                folder.resolve(clickId + ".csv"),
+                List.of("click_id,event_time", clickId + "," + (time == null ? "" : time)));
         return Command.run(cluster.local().directory(), "void", file.toString(), option);
     }
 

@@ -197,7 +197,8 @@ public record VerdictFiles(
             }
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = outcome.thenComposeAsync(
-                        soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar, lookUps), lookUps);
+                        soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar, lookUps),
+                        lookUps);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
                 outcome = outcome.thenCompose(answered ->
@@ -266,7 +267,8 @@ public record VerdictFiles(
         }
     }
 
-    private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar, Executor lookUps) {
+    private static CompletableFuture<Outcome> retractFormer(
+            FormerVoids former, Verdict row, Outcome soFar, Executor lookUps) {
         CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(soFar);
         try {
             if (weight(soFar) == FAILED) {

@@ -57,6 +57,11 @@ public final class LocalCluster {
         return new LocalCluster(directory);
     }
 
+    /** Also those of a cluster that is only partly written. */
+    public static List<LocalNode> nodesIn(Path directory) throws IOException {
+        return Files.isDirectory(directory) ? new LocalCluster(directory).nodes() : List.of();
+    }
+
     /** Writes a new cluster's configuration, and starts nothing. */
     public static LocalCluster create(Path directory, int port, Shape shape) throws IOException {
         return create(directory, port, shape, id -> LocalPorts.peerPort(port, id));
@@ -69,7 +74,7 @@ public final class LocalCluster {
         if (exists(directory)) {
             throw new ConfigException(directory + " holds a cluster already");
         }
-        if (Files.isDirectory(directory) && !new LocalCluster(directory).nodes().isEmpty()) {
+        if (!nodesIn(directory).isEmpty()) {
             throw new ConfigException(directory + " holds nodes' folders but no " + NewCluster.ADMIN_TOKEN_FILE
                     + "; put that back, or choose another folder");
         }

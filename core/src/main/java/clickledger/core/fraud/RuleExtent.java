@@ -32,7 +32,10 @@ public record RuleExtent(
     }
 
     private static List<Integer> retracted(List<RuleTable.Stored> all) {
-        return IntStream.range(0, all.size()).filter(place -> isRetracted(all.get(place))).boxed().toList();
+        return IntStream.range(0, all.size())
+                .filter(place -> isRetracted(all.get(place)))
+                .boxed()
+                .toList();
     }
 
     private static boolean isRetracted(RuleTable.Stored stored) {

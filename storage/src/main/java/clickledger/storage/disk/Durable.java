@@ -102,7 +102,8 @@ public final class Durable {
             try {
                 Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNERS_FOLDER));
             } catch (FileAlreadyExistsException e) {
-                throw new FileSystemException(e.getFile(), null, "must be a folder, but is a file or a link to nothing");
+                throw new FileSystemException(
+                        e.getFile(), null, "must be a folder, but is a file or a link to nothing");
             }
             syncDirectory(parent);
         }
