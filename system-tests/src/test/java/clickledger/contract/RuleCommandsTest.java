@@ -119,6 +119,21 @@ class RuleCommandsTest {
     }
 
     @Test
+    void aSenderCannotTakeTheVerdictIdOfARule() throws IOException {
+        cluster.store("/v1/clicks", List.of(Api.click("suspect", 19, 7, NOW, 1000)));
+        Path file = Files.writeString(folder.resolve("suspects.csv"), "click_id,event_time\nsuspect," + NOW + "\n");
+
+        Command refused = clickledger("void --verdict-id rule-900", file, "--dir", cluster.local().directory());
+
+        assertThat(refused.exitCode()).as(refused.out()).isOne();
+        assertThat(refused.err()).contains("is kept for the voids of rules");
+        assertThat(cluster.node(1).read("/v1/clicks?click_id=suspect").get("verdicts")).isEmpty();
+        for (String id : List.of("rule-900", "rule-900-a19-1799150400000", "my-rule-900-1799150400000")) {
+            cluster.store("/v1/verdicts", List.of(Api.verdict(id, "suspect", "void")));
+        }
+    }
+
+    @Test
     void aSourceWithAReplacementCharacterIsFoundButBytesThatAreNoTextAreRefused() throws Exception {
         Map<String, Object> click = new HashMap<>(Api.click("odd", 17, 7, NOW, 1000));
         click.put("source", "caf\uFFFD");

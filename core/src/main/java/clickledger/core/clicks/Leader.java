@@ -214,7 +214,7 @@ final class Leader {
             StoreVerdicts request, @Nullable IntPredicate isUndone, int bytes, CompletableFuture<Stored> answer) {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
-                request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
+                request.mayFindNoVoid() ? context.readBarrier() : CompletableFuture.completedFuture(Done.DONE);
         CompletableFuture<VoidLookups.Search> begun = current.thenCompose(
                 _ -> voidLookups.begin(request.verdicts(), this::isRepeat).exceptionally(failure -> {
                     throw LookupFailures.refusalFor(context, failure);
@@ -253,16 +253,16 @@ final class Leader {
         if (isUndone != null) {
             answer = turns.rescue(() -> screenAndStore(request, isUndone, found, bytes));
         } else if (request.onlyIfFound().isEmpty()) {
-            answer = screenAndStore(request, _ -> false, found, bytes);
+            answer = screenAndStore(request, null, found, bytes);
         } else {
-            answer = turns.undo(() -> screenAndStore(request, _ -> false, found, bytes));
+            answer = turns.undo(() -> screenAndStore(request, null, found, bytes));
         }
         verdictBacklog.add(bytes, answer);
         return answer;
     }
 
     private CompletableFuture<Stored> screenAndStore(
-            StoreVerdicts request, IntPredicate isUndone, VoidLookups.Result found, int bytes) {
+            StoreVerdicts request, @Nullable IntPredicate isUndone, VoidLookups.Result found, int bytes) {
         boolean writesVersion2 = context.formatVersion() >= 2;
         VerdictScreen screen =
                 new VerdictScreen(request, isUndone, found, machine.verdictOutlook(), queuedWaits, writesVersion2);

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import clickledger.core.replica.Request;
@@ -28,6 +29,15 @@ public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, b
 
     StoreVerdicts(Packed.In in) {
         this(in.readList(() -> VerdictRows.read(in.fields())), in.readList(in::readInt), in.readInt() != 0);
+    }
+
+    /** Whether this one may not be stored ahead of its void, which a rule would then count and give in vain. */
+    boolean needsRulesVoid(Verdict verdict) {
+        return !onlyIfNew && verdict.action() == Verdict.Action.RETRACT && RuleVerdictIds.isOne(verdict.verdictId());
+    }
+
+    boolean mayFindNoVoid() {
+        return !onlyIfFound.isEmpty() || verdicts.stream().anyMatch(this::needsRulesVoid);
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes out of a request the verdicts that the leader refuses. They are never archived, so no rule of counting has to know
@@ -33,12 +34,12 @@ final class VerdictScreen {
     private final List<String> waits = new ArrayList<>();
 
     /**
-     * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken
+     * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken. Null unless they are rescued
      * @param notesMisses whether the log may hold {@link ClickEntry.Misses}
      */
     VerdictScreen(
             StoreVerdicts request,
-            IntPredicate isUndone,
+            @Nullable IntPredicate isUndone,
             VoidLookups.Result found,
             Verdicts.Outlook stored,
             QueuedWaits queued,
@@ -57,7 +58,7 @@ final class VerdictScreen {
                 Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
                 boolean wouldWait = wouldWait(id, verdict, ofVerdict);
-                if (isUndone.test(place)
+                if ((isUndone != null && isUndone.test(place))
                         || (request.onlyIfNew()
                                 && (verdict.action() == Verdict.Action.VOID
                                         ? id.holdsKey(verdict)
@@ -70,6 +71,8 @@ final class VerdictScreen {
                     if (notesMisses) {
                         id.assumeMiss(verdict);
                     }
+                } else if (isUndone == null && request.needsRulesVoid(verdict) && !id.holdsKey(verdict)) {
+                    statuses[place] = ItemStatus.NO_VOID.code();
                 } else {
                     if (wouldWait) {
                         requireRoom(id.waitingVoids() + queued.of(clickId));

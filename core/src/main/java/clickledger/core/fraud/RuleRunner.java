@@ -13,6 +13,7 @@ import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
@@ -188,7 +189,7 @@ final class RuleRunner {
     /** The event time in its id tells apart two clicks that had one id, days apart. */
     private static Verdict voidOf(Rule rule, ClickKey click) {
         return new Verdict(
-                "rule-" + rule.id() + "-" + click.eventTimeMs(),
+                RuleVerdictIds.of(rule.id(), click.eventTimeMs()),
                 click.clickId(),
                 Verdict.Action.VOID,
                 rule.terms().reason(),

@@ -90,9 +90,16 @@ abstract class ItemReader<P extends Part> {
     /** Tells the first thing that is wrong with the item. */
     final @Nullable String endItem() {
         int firstAbsent = Integer.numberOfTrailingZeros(~present);
-        return fault == null && names.isRequired(firstAbsent)
-                ? Values.missing(names.name(firstAbsent)).detail()
-                : fault;
+        if (fault != null) {
+            return fault;
+        }
+        return names.isRequired(firstAbsent) ? Values.missing(names.name(firstAbsent)).detail() : faultOfWhole();
+    }
+
+    /** What is wrong with an item whose fields are each sound. */
+    @Nullable
+    String faultOfWhole() {
+        return null;
     }
 
     final boolean has(int field) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Partitions;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the verdicts of one author. */
 final class VerdictReader extends ItemReader<VerdictPart> {
@@ -60,6 +62,14 @@ final class VerdictReader extends ItemReader<VerdictPart> {
             case PUBLIC_REASON -> publicReason = values.text(name, json, MAX_REASON_CHARACTERS);
             default -> eventTimeMs = values.timeMs(name, json);
         }
+    }
+
+    @Override
+    @Nullable
+    String faultOfWhole() {
+        return action == Action.VOID && RuleVerdictIds.isOne(verdictId)
+                ? "verdict_id " + verdictId + " has the form rule-N-TIME, which is kept for the voids of rules; choose another"
+                : null;
     }
 
     @Override

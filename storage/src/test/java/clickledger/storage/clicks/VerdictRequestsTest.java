@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
@@ -52,6 +53,31 @@ class VerdictRequestsTest {
 
         assertThat(store(shard, items)).containsExactly(AMBIGUOUS, NO_VOID);
         assertThat(shard.store(voidOf("v", REUSED, LATER_MS))).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void aRulesVoidIsRetractedOnlyOnceItIsThere() {
+        LoneShard shard = withTwoClicksOfOneId();
+        String id = "rule-1-" + LATER_MS;
+
+        assertThat(shard.store(retractionOf(id, REUSED))).containsExactly(NO_VOID);
+        assertThat(shard.store(voidOf(id, REUSED, LATER_MS))).containsExactly(ACCEPTED);
+        assertThat(shard.netClicks()).isEqualTo(1);
+
+        assertThat(shard.store(retractionOf(id, REUSED))).containsExactly(ACCEPTED);
+        assertThat(shard.store(retractionOf(id, REUSED))).containsExactly(DUPLICATE);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aRescuedRetractionIsKeptThoughTheRuleHasYetToGiveItsVoidAgain() {
+        LoneShard shard = withTwoClicksOfOneId();
+        String id = "rule-1-" + LATER_MS;
+
+        shard.call(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(retractionOf(id, REUSED), LATER_MS)), true));
+        shard.store(voidOf(id, REUSED, LATER_MS));
+
+        assertThat(shard.netClicks()).isEqualTo(2);
     }
 
     @Test
