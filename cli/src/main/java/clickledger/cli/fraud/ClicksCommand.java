@@ -68,6 +68,6 @@ public final class ClicksCommand implements Callable<Integer> {
     }
 
     private void print(List<List<String>> rows) {
-        output.text(new String(Csv.rows(rows), UTF_8));
+        output.text(new String(Csv.guardedRows(rows), UTF_8));
     }
 }

@@ -631,7 +631,7 @@ class FileReadingTest {
                     "1",
                     CsvGuard.guarded("source", sources.getLast())));
         }
-        String listing = new String(Csv.rows(rows), UTF_8);
+        String listing = new String(Csv.guardedRows(rows), UTF_8);
 
         assertThat(run("import", listing, UTF_8)).as(err.toString()).isZero();
         assertThat(printed("click_id")).isEqualTo(ids);

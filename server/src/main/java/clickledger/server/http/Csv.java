@@ -3,6 +3,7 @@ package clickledger.server.http;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.dataformat.csv.CsvMapper;
@@ -22,28 +23,48 @@ public final class Csv {
 
     private Csv() {}
 
-    /** A {@code String} that a spreadsheet would run gets an apostrophe in front. A negative number stays a number. */
+    /**
+     * A {@code String} that a spreadsheet would run gets an apostrophe in front, and so does one that looks as if it had
+     * got one. A negative number stays a number.
+     */
     public static byte[] rows(List<? extends List<? extends @Nullable Object>> rows) {
+        return rows(rows, Csv::guarded);
+    }
+
+    /** For text that has its apostrophes already. */
+    public static byte[] guardedRows(List<List<String>> rows) {
+        return rows(rows, UnaryOperator.identity());
+    }
+
+    private static byte[] rows(List<? extends List<? extends @Nullable Object>> rows, UnaryOperator<String> guard) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator csv = MAPPER.writer(SCHEMA).createGenerator(bytes)) {
             for (List<? extends @Nullable Object> row : rows) {
                 csv.writeStartArray();
-                row.forEach(value -> write(csv, value));
+                row.forEach(value -> write(csv, value, guard));
                 csv.writeEndArray();
             }
         }
         return bytes.toByteArray();
     }
 
-    private static void write(JsonGenerator csv, @Nullable Object value) {
+    private static void write(JsonGenerator csv, @Nullable Object value, UnaryOperator<String> guard) {
         switch (value) {
             case null -> csv.writeString("");
             case BigDecimal amount -> csv.writeNumber(amount.toPlainString());
             case Number number -> csv.writeNumber(number.toString());
             case Enum<?> constant -> csv.writeString(Values.nameOf(constant));
-            case String text -> csv.writeString(isFormula(text) ? "'" + text : text);
+            case String text -> csv.writeString(guard.apply(text));
             default -> csv.writeString(value.toString());
         }
+    }
+
+    private static String guarded(String text) {
+        int start = 0;
+        while (text.startsWith("'", start)) {
+            start++;
+        }
+        return isFormula(text.substring(start)) ? "'" + text : text;
     }
 
     /** Spreadsheets skip white space and control characters before they look for a formula. */
