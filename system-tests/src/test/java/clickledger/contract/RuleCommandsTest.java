@@ -123,11 +123,13 @@ class RuleCommandsTest {
         cluster.store("/v1/clicks", List.of(Api.click("suspect", 19, 7, NOW, 1000)));
         Path file = Files.writeString(folder.resolve("suspects.csv"), "click_id,event_time\nsuspect," + NOW + "\n");
 
-        Command refused = clickledger("void --verdict-id rule-900", file, "--dir", cluster.local().directory());
+        Command refused = clickledger(
+                "void --verdict-id rule-900", file, "--dir", cluster.local().directory());
 
         assertThat(refused.exitCode()).as(refused.out()).isOne();
         assertThat(refused.err()).contains("is kept for the voids of rules");
-        assertThat(cluster.node(1).read("/v1/clicks?click_id=suspect").get("verdicts")).isEmpty();
+        assertThat(cluster.node(1).read("/v1/clicks?click_id=suspect").get("verdicts"))
+                .isEmpty();
         for (String id : List.of("rule-900", "rule-900-a19-1799150400000", "my-rule-900-1799150400000")) {
             cluster.store("/v1/verdicts", List.of(Api.verdict(id, "suspect", "void")));
         }

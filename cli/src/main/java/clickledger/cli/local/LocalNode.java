@@ -99,7 +99,15 @@ public record LocalNode(int id, Path directory) {
     /** Stops a node that has left the cluster, and sets its folder aside. */
     public void retire() throws IOException {
         stop();
-        Files.move(directory, directory.resolveSibling("removed-" + directory.getFileName()));
+        Path aside = directory.resolveSibling("removed-" + directory.getFileName());
+        try {
+            Files.move(directory, aside);
+        } catch (IOException e) {
+            // Another command that waited for the same removal may have been first.
+            if (Files.exists(directory) || !Files.isDirectory(aside)) {
+                throw e;
+            }
+        }
     }
 
     private boolean runsThisNode(ProcessHandle process) {

@@ -93,7 +93,9 @@ abstract class ItemReader<P extends Part> {
         if (fault != null) {
             return fault;
         }
-        return names.isRequired(firstAbsent) ? Values.missing(names.name(firstAbsent)).detail() : faultOfWhole();
+        return names.isRequired(firstAbsent)
+                ? Values.missing(names.name(firstAbsent)).detail()
+                : faultOfWhole();
     }
 
     /** What is wrong with an item whose fields are each sound. */

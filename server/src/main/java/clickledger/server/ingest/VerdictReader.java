@@ -68,7 +68,8 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     @Nullable
     String faultOfWhole() {
         return action == Action.VOID && RuleVerdictIds.isOne(verdictId)
-                ? "verdict_id " + verdictId + " has the form rule-N-TIME, which is kept for the voids of rules; choose another"
+                ? "verdict_id " + verdictId
+                        + " has the form rule-N-TIME, which is kept for the voids of rules; choose another"
                 : null;
     }
 
