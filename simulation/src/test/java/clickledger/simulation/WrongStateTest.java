@@ -47,6 +47,12 @@ class WrongStateTest {
         told.forEach((line, runs) -> System.out.println(line + ": " + runs));
     }
 
+    /** This seed makes the next period to check one before the cluster's first. */
+    @Test
+    void aReplicaAsksForNoSealBeforeTheFirst() {
+        run(new Case(WrongValue.CLICK_CHECKPOINT, Trigger.Role.LEADER, 40_093));
+    }
+
     /** Gives the kinds of mend that the status shows. */
     private static Set<String> run(Case one) {
         Trigger trigger = new Trigger(one.role(), one.seed());

@@ -94,7 +94,9 @@ public final class DecisionChecks {
     }
 
     private void checkNext() {
-        nextPeriod = Math.max(nextPeriod, oldestCheckable(calendar, shard.stampMs()));
+        // A wrong value in a checkpoint may name a period before the first, which never gets a seal.
+        int oldest = Math.max(context.spec().firstPeriod(), oldestCheckable(calendar, shard.stampMs()));
+        nextPeriod = Math.max(nextPeriod, oldest);
         Billed billed = Billed.to(nextPeriod, calendar);
         long startMs = context.loop().elapsedMs();
         CompletableFuture<?> checked = context.shards()
