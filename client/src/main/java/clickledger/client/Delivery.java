@@ -36,6 +36,11 @@ final class Delivery extends Retried<BatchResult> {
 
     private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable");
 
+    /** A part twice as large as one that took this long is still far from a node's time for a body. */
+    private static final Duration QUICK_PART = Duration.ofSeconds(1);
+
+    private static final int QUICK_PARTS_TO_GROW = 4;
+
     private final Batch batch;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
@@ -49,6 +54,12 @@ final class Delivery extends Retried<BatchResult> {
     private int[] unconfirmed;
     private int[] sent = new int[0];
     private int itemsAtOnce = Batch.MAX_ITEMS;
+
+    /** A 413 holds for the whole batch, but a 408 may come of a passing stall. */
+    private int mostItemsAtOnce = Batch.MAX_ITEMS;
+
+    private int quickParts;
+    private boolean isPartSettled;
     private Duration answerTimeout = FIRST_ANSWER_TIMEOUT;
     private int requests;
     private long sentNs;
@@ -92,6 +103,8 @@ final class Delivery extends Retried<BatchResult> {
                 unconfirmed[left++] = position;
             }
         }
+        isPartSettled = unconfirmed.length - left == sent.length;
+        growAfterQuickParts();
         unconfirmed = Arrays.copyOf(unconfirmed, left);
         if (left == 0 || lastTry) {
             finish();
@@ -100,9 +113,22 @@ final class Delivery extends Retried<BatchResult> {
     }
 
     @Override
+    boolean mayGoOnAtOnce() {
+        return isPartSettled;
+    }
+
+    @Override
     void giveUp(String why) {
         setAll(unconfirmed, new Outcome(Status.RETRY, "unknown", why));
         finish();
+    }
+
+    private void growAfterQuickParts() {
+        quickParts = isPartSettled && System.nanoTime() - sentNs < QUICK_PART.toNanos() ? quickParts + 1 : 0;
+        if (quickParts == QUICK_PARTS_TO_GROW) {
+            quickParts = 0;
+            itemsAtOnce = Math.min(2 * itemsAtOnce, mostItemsAtOnce);
+        }
     }
 
     private int[] nextPart() {
@@ -146,6 +172,9 @@ final class Delivery extends Retried<BatchResult> {
             }
         } else if ((status == 413 || status == 408) && sent.length > 1) {
             itemsAtOnce = sent.length / 2;
+            if (status == 413) {
+                mostItemsAtOnce = itemsAtOnce;
+            }
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
         } else if (mayPass) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));

@@ -30,6 +30,11 @@ abstract class Retried<T> {
     /** Takes a try's response or else its failure, and tells whether the result is complete. After the last, it is. */
     abstract boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry);
 
+    /** Whether the try that was settled last left nothing to repeat, so that the next is no retry. */
+    boolean mayGoOnAtOnce() {
+        return false;
+    }
+
     /** Completes the result when no answer will come. */
     abstract void giveUp(String why);
 
@@ -38,7 +43,7 @@ abstract class Retried<T> {
                 nodes.send(nextRequest(), Duration.ofNanos(endNs - System.nanoTime())),
                 (response, failure) -> guarded(() -> {
                     if (!settle(response, failure, backoff.expired())) {
-                        nodes.schedule(this::send, backoff.nextPauseMs(response));
+                        nodes.schedule(this::send, mayGoOnAtOnce() ? 0 : backoff.nextPauseMs(response));
                     }
                 })));
     }

@@ -94,6 +94,41 @@ class ProxyAnswersTest {
         }
     }
 
+    /** With a pause after each part, the batch's time would be up after a few dozen. */
+    @Test
+    void aConfirmedPartIsFollowedByNoPause() throws IOException {
+        try (StubNode proxy = new StubNode(request ->
+                        request.clickIds().size() > 1 ? new Answer(413, "<html>Too Large") : StubNode.ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            BatchResult result = client.send(clicks(256)).join();
+
+            assertThat(result.outcomes()).allMatch(Outcome::confirmed);
+            assertThat(proxy.received)
+                    .as("a size that got 413 is not tried again")
+                    .hasSize(8 + 256);
+        }
+    }
+
+    @Test
+    void partsGrowAgainAfterASpellOf408() throws IOException {
+        try (StubNode proxy = new StubNode(
+                        _ -> requests.getAndIncrement() < 8 ? new Answer(408, "<html>Slow") : StubNode.ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            assertThat(client.send(clicks(256)).join().outcomes()).allMatch(Outcome::confirmed);
+
+            assertThat(proxy.received).hasSizeLessThan(8 + 256);
+        }
+    }
+
+    private static Batch clicks(int count) {
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        for (int id = 0; id < count; id++) {
+            byte[] json = ClientJson.encode(new Click("c" + id, 17, 4211, CLICK.eventTime(), 1, null));
+            batch.addJson(json, 0, json.length);
+        }
+        return batch.build();
+    }
+
     /** The shard of "late" is back by the second request, but its second item must wait for its first. */
     @Test
     void itemsOfASilentShardHoldUpNoOtherPart() throws IOException {
