@@ -1,6 +1,7 @@
 package clickledger.core.fraud;
 
 import clickledger.core.explain.Search.Burst;
+import java.util.Arrays;
 
 /** The clicks of each {@link Burst#bucket}, counted only until they pass a limit, and in no more bits than that takes. */
 final class BucketCounts {
@@ -27,6 +28,15 @@ final class BucketCounts {
             words[word] += 1L << shift;
         }
         return count + 1 >= full;
+    }
+
+    void clear() {
+        Arrays.fill(words, 0);
+    }
+
+    /** From now on any bucket may be over the limit. */
+    void fill() {
+        Arrays.fill(words, -1L);
     }
 
     long sizeBytes() {

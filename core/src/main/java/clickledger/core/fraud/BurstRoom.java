@@ -34,18 +34,19 @@ final class BurstRoom {
             counter = null;
         }
 
+        boolean isOutgrown() {
+            return taken.stream().mapToLong(Seat::heldBytes).sum() > roomBytes;
+        }
+
         /** Ends the counter if it has outgrown the room: for good if the rules alone leave none, and else for now. */
         void requireRoom(BurstCounter grown) {
             if (!grown.equals(counter)) {
                 throw new Refusal(Refusal.Code.OVERLOADED, "its count of bursts has been dropped, and starts again");
             }
-            long allBytes = 0;
-            long lastingBytes = 0;
-            for (Seat seat : taken) {
-                allBytes += seat.heldBytes();
-                lastingBytes += seat.lasting || seat.equals(this) ? seat.heldBytes() : 0;
-            }
-            if (allBytes > roomBytes) {
+            if (isOutgrown()) {
+                long lastingBytes = taken.stream()
+                        .mapToLong(seat -> seat.equals(this) ? heldBytes() : seat.lastingBytes())
+                        .sum();
                 leave();
                 throw lastingBytes > roomBytes
                         ? new Refusal(
@@ -53,7 +54,9 @@ final class BurstRoom {
                                 "the bursts of all rules with max_clicks_per_minute need more than "
                                         + (roomBytes >> 20) + " MiB, a quarter of memory.heap; raise the limit, narrow"
                                         + " the rule, retract another, or raise memory.heap")
-                        : new Refusal(Refusal.Code.OVERLOADED, "previews or reviews hold the memory for bursts now");
+                        : new Refusal(
+                                Refusal.Code.OVERLOADED,
+                                "previews, reviews or other rules hold the memory for bursts now");
             }
         }
 
@@ -71,6 +74,10 @@ final class BurstRoom {
 
         private long heldBytes() {
             return counter == null ? 0 : counter.heldBytes();
+        }
+
+        private long lastingBytes() {
+            return counter == null || !lasting ? 0 : counter.keptBytes();
         }
     }
 }

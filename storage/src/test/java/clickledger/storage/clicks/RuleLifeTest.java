@@ -624,14 +624,18 @@ class RuleLifeTest {
     @Test
     void aLimitThatOverHalfAMillionBurstsPassIsRefused() {
         click(1, START_MS, 1);
-        int[] eachTwice =
-                IntStream.range(0, 2 * 500_001).map(click -> click / 2).toArray();
-        interception = request -> request instanceof Search.SelectBuckets select
-                ? CompletableFuture.completedFuture(new Search.Buckets(eachTwice, select.endPosition()))
-                : null;
+        answerWithBursts(500_001, 2);
 
         assertThatThrownBy(() -> preview(limited(1, 1))).hasMessageContaining("over 500000 combinations");
         assertThat(preview(limited(1, 2)).periods()).isEmpty();
+    }
+
+    @Test
+    void overHalfAMillionHarmlessBurstsInCrowdedBucketsAreNoReasonToRefuse() {
+        click(1, START_MS, 1);
+        answerWithBursts(500_001, 1);
+
+        assertThat(preview(limited(1, 1)).periods()).isEmpty();
     }
 
     @Test
@@ -689,6 +693,27 @@ class RuleLifeTest {
                 .mapToObj(_ -> new Attempt("c" + clicks++, advertiserId, 1, eventTimeMs, 5, null))
                 .toArray(Attempt[]::new));
         control.loop().run(2000);
+    }
+
+    /** As if the first minute had so many buckets of two clicks each, in bursts of this size. */
+    private void answerWithBursts(int buckets, int clicksEach) {
+        int[] eachTwice =
+                IntStream.range(0, 2 * buckets).map(click -> click / 2 * 32).toArray();
+        int minute = (int) (START_MS / MINUTE_MS);
+        interception = request -> switch (request) {
+            case Search.SelectBuckets select ->
+                CompletableFuture.completedFuture(new Search.Buckets(eachTwice, select.endPosition()));
+            case Search.SumClicks sum
+            when sum.buckets() instanceof int[] asked ->
+                CompletableFuture.completedFuture(new Search.ClickSums(
+                        IntStream.of(asked)
+                                .flatMap(bucket -> IntStream.range(bucket, bucket + 2 / clicksEach))
+                                .mapToObj(ad ->
+                                        new Search.ClickSum(new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0))
+                                .toList(),
+                        sum.endPosition()));
+            default -> null;
+        };
     }
 
     private void moveTo(long nowMs) {

@@ -17,10 +17,16 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.testkit.LoneControl;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules with a limit on a leader whose heap has room for the buckets of two, and about 2,500 bursts. */
 class RuleMemoryTest {
@@ -95,6 +101,53 @@ class RuleMemoryTest {
         assertThat(outcome(1).voidedClicks()).isEqualTo(30);
     }
 
+    /** Each round has more harmless bursts in crowded buckets than fit, and takes some of the earlier ones past the limit. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 37})
+    void harmlessBurstsThatShareBucketsFailNoRuleAndNoPreview(int minutes) {
+        Random random = new Random(minutes);
+        Map<Search.Burst, Integer> model = new HashMap<>();
+        List<Attempt> all = new ArrayList<>();
+        create(2);
+        for (int round = 0; round < 6; round++) {
+            int first = all.size();
+            for (int pair = 0; pair < (round % 2 == 0 ? 2000 : 20); pair++) {
+                long timeMs = START_MS - random.nextInt(minutes) * 60_000L;
+                long ad = all.size() + 1;
+                // These two sources have one hash code.
+                all.add(new Attempt("c" + all.size(), 1, ad, timeMs, 5, "Aa"));
+                all.add(new Attempt("c" + all.size(), 1, ad, timeMs, 5, "BB"));
+            }
+            for (int again = 0; again < 150; again++) {
+                Attempt like = all.get(random.nextInt(all.size()));
+                all.add(new Attempt("c" + all.size(), 1, like.adId(), like.eventTimeMs(), 5, like.source()));
+            }
+            List<Attempt> fresh = all.subList(first, all.size());
+            shard.store(fresh.toArray(Attempt[]::new));
+            fresh.forEach(click -> model.merge(Search.Burst.of(click), 1, Integer::sum));
+            long over = model.values().stream()
+                    .filter(clicks -> clicks > 1)
+                    .mapToLong(clicks -> clicks)
+                    .sum();
+
+            if (round == 0) {
+                assertThat(control.ask(new RuleRequests.Preview(terms(1)))
+                                .periods()
+                                .getFirst()
+                                .clicks())
+                        .isEqualTo(over);
+                create(1);
+            } else if (round == 4) {
+                control.restart();
+            }
+            control.loop().run(4000);
+
+            assertThat(outcome(2).problem()).isNull();
+            assertThat(outcome(2).voidedClicks()).isEqualTo(over);
+            assertThat(shard.netClicks()).isEqualTo(all.size() - over);
+        }
+    }
+
     private void bursts(long advertiserId, int bursts, int clicksEach) {
         shard.store(IntStream.range(0, bursts * clicksEach)
                 .mapToObj(i -> new Attempt(
@@ -108,7 +161,8 @@ class RuleMemoryTest {
     }
 
     private static RuleTerms terms(long advertiserId) {
-        return new RuleTerms(new ClickFilter(advertiserId, null, null, START_MS, START_MS + DAY_MS), 1, null, null);
+        return new RuleTerms(
+                new ClickFilter(advertiserId, null, null, START_MS - DAY_MS, START_MS + DAY_MS), 1, null, null);
     }
 
     private void create(long advertiserId) {
