@@ -704,9 +704,9 @@ class RuleLifeTest {
             case Search.SelectBuckets select ->
                 CompletableFuture.completedFuture(new Search.Buckets(eachTwice, select.endPosition()));
             case Search.SumClicks sum
-            when sum.buckets() instanceof int[] asked ->
+            when sum.buckets() != null ->
                 CompletableFuture.completedFuture(new Search.ClickSums(
-                        IntStream.of(asked)
+                        IntStream.of(sum.buckets())
                                 .flatMap(bucket -> IntStream.range(bucket, bucket + 2 / clicksEach))
                                 .mapToObj(ad ->
                                         new Search.ClickSum(new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0))
