@@ -113,7 +113,7 @@ class RuleMemoryTest {
             int first = all.size();
             for (int pair = 0; pair < (round % 2 == 0 ? 2000 : 20); pair++) {
                 long timeMs = START_MS - random.nextInt(minutes) * 60_000L;
-                long ad = all.size() + 1;
+                long ad = all.size() + 1L;
                 // These two sources have one hash code.
                 all.add(new Attempt("c" + all.size(), 1, ad, timeMs, 5, "Aa"));
                 all.add(new Attempt("c" + all.size(), 1, ad, timeMs, 5, "BB"));
