@@ -3,6 +3,7 @@ package clickledger.cli.audit;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
+import clickledger.cluster.config.Tolerance;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Hashing;
@@ -31,7 +32,6 @@ final class Exporter {
     record Exported(LocalDate period, String sealHash, int files, long reusedFiles, long fetchedBytes) {}
 
     private static final int PARALLEL_SHARDS = 6;
-    private static final int MAX_COPIES = 7;
 
     private final ClickLedgerClient client;
     private final LocalDate period;
@@ -115,8 +115,8 @@ final class Exporter {
     }
 
     /** A replica may lack the file for a while, or hold a damaged copy that it has not repaired yet. */
-    private byte[] download(ShardId shard, String name, String sha256) throws IOException {
-        for (int copy = 0; copy < MAX_COPIES; copy++) {
+    byte[] download(ShardId shard, String name, String sha256) throws IOException {
+        for (int copy = 0; copy < Tolerance.MAX_REPLICAS; copy++) {
             Response answer = client.request("GET", "/v1/archive/" + shard + "/" + name + "?copy=" + copy, null);
             if (answer.status() == 200 && Hashing.of(answer.body()).equals(sha256)) {
                 return answer.body();
