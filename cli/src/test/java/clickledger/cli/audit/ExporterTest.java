@@ -24,9 +24,12 @@ class ExporterTest {
         });
         server.start();
         byte[] sound = ("copy=" + (Tolerance.MAX_REPLICAS - 1)).getBytes(UTF_8);
-        try (ClickLedgerClient client = ClickLedgerClient.to("http://127.0.0.1:" + server.getAddress().getPort()).open()) {
+        try (ClickLedgerClient client = ClickLedgerClient.to(
+                        "http://127.0.0.1:" + server.getAddress().getPort())
+                .open()) {
             Exporter exporter = new Exporter(client, LocalDate.EPOCH, _ -> {});
-            assertThat(exporter.download(ShardId.click(0), "file", Hashing.of(sound))).isEqualTo(sound);
+            assertThat(exporter.download(ShardId.click(0), "file", Hashing.of(sound)))
+                    .isEqualTo(sound);
         } finally {
             server.stop(0);
         }

@@ -71,7 +71,10 @@ record ClickLogs(
         Function<@Nullable List<Long>, Pass> next =
                 marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
         if (context.formatVersion() < 2) {
-            return CompletableFuture.completedFuture(Optional.of(next.apply(null)));
+            // With no marks, a loss shows only while the log is shorter.
+            boolean shorter = IntStream.range(0, end.size())
+                    .anyMatch(shard -> end.get(shard) < last.end().get(shard));
+            return CompletableFuture.completedFuture(shorter ? Optional.empty() : Optional.of(next.apply(null)));
         }
         // One question for both, so that they are of one history.
         return each(shard -> ask(shard, new Search.ReadMarks(List.of(last.end().get(shard), end.get(shard)))))

@@ -166,7 +166,13 @@ final class Adjuster {
     /** The barrier shows that this is no deposed leader, whose successor has sealed the period. */
     private CompletableFuture<Boolean> mustReopen(ShardId ledger) {
         if (context.formatVersion() < 2) {
-            return CompletableFuture.completedFuture(false);
+            return SealBasis.leaderHasClosed(context, ledger, period).thenApply(closed -> {
+                if (closed) {
+                    throw SealBasis.needsUpgrade(ledger + " has closed " + BillingCalendar.name(period)
+                            + " with other figures than the recount's");
+                }
+                return false;
+            });
         }
         return context.shards()
                 .callLeader(ledger, new Sealing.AskClosed(period, true), FIRST_TIMEOUT_MS)

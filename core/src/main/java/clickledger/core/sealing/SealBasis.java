@@ -11,6 +11,7 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
+import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ControlContext;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that the shards still have the history that a seal rests on. A shard loses that only in a fork, or with most of its disks.
  * Clicks that are then stored again would be billed twice, and a ledger shard could close no later period.
+ * Format version 1 can undo neither a seal nor a close, so there a loss holds sealing until the upgrade is finished.
  */
 final class SealBasis {
     private static final long TIMEOUT_MS = 10_000;
@@ -72,12 +74,14 @@ final class SealBasis {
     /** The same for some shards. */
     CompletableFuture<Done> requireKept(SealChain chain, List<ShardId> shards) {
         Seal newest = chain.last();
-        if (newest == null
-                || context.formatVersion() < 2
-                || !newest.clusterId().equals(context.spec().clusterId())) {
+        if (newest == null || !newest.clusterId().equals(context.spec().clusterId())) {
             return completedFuture(Done.DONE);
         }
-        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest, chain)))
+        return each(
+                        shards,
+                        shard -> shard.kind() == ShardId.Kind.LEDGER && context.formatVersion() < 2
+                                ? leaderHasClosed(context, shard, newest.period())
+                                : confirmed(shard, asked -> keeps(asked, newest, chain)))
                 .thenCompose(kept -> kept.contains(false)
                         ? withdraw(newest, shards.get(kept.indexOf(false)))
                         : completedFuture(Done.DONE));
@@ -85,15 +89,15 @@ final class SealBasis {
 
     /** Fails if the recount is of another history. A node that kept running may hold its work on that. */
     CompletableFuture<Done> requireCurrent(Recounter recounter, int period, Seal.ArchiveCut cut) {
-        if (context.formatVersion() < 2) {
-            return completedFuture(Done.DONE);
-        }
         int node = recounter.node();
         return confirmed(recounter.shard(), asked -> hasCut(asked, period, cut)).thenApply(current -> {
             if (current) {
                 return Done.DONE;
             }
-            Futures.mayBeRefused(context.shards().callNode(node, new Recounting.Forget(recounter.shard()), TIMEOUT_MS));
+            if (context.formatVersion() >= 2) {
+                Futures.mayBeRefused(
+                        context.shards().callNode(node, new Recounting.Forget(recounter.shard()), TIMEOUT_MS));
+            }
             recounter.moveOn();
             throw new Refusal(
                     Refusal.Code.CONFLICT,
@@ -101,8 +105,22 @@ final class SealBasis {
         });
     }
 
+    /** As format version 1 can ask it. One replica's word may hold sealing, but must undo nothing. */
+    static CompletableFuture<Boolean> leaderHasClosed(ReplicaContext context, ShardId ledger, int period) {
+        return context.shards()
+                .callLeader(ledger, new CountReads.ReadStatus(), TIMEOUT_MS)
+                .thenApply(status -> status.closedThroughPeriod() >= period);
+    }
+
+    static Refusal needsUpgrade(String why) {
+        return new Refusal(Refusal.Code.CONFLICT, why + "; to seal that day anew, run `clickledger upgrade finish`");
+    }
+
     private CompletableFuture<Done> withdraw(Seal seal, ShardId loser) {
         String why = loser + " has lost the history in which " + BillingCalendar.name(seal.period()) + " was sealed";
+        if (context.formatVersion() < 2) {
+            throw needsUpgrade(why);
+        }
         return control.propose(new Withdraw(seal.hash())).thenApply(withdrawn -> {
             if (withdrawn.equals(true)) {
                 context.mended(
@@ -143,7 +161,9 @@ final class SealBasis {
                 ? asked.call(new Sealing.AskClosed(seal.period(), asked.node() == null))
                         .thenApply(Sealing.IsClosed::closed)
                 : hasCut(asked, seal.period(), seal.archives().get(asked.shard().index()))
-                        .thenCompose(hasRows -> hasRows ? hasCarried(asked, seal, chain) : completedFuture(false));
+                        .thenCompose(hasRows -> hasRows && context.formatVersion() >= 2
+                                ? hasCarried(asked, seal, chain)
+                                : completedFuture(hasRows));
     }
 
     /**

@@ -72,8 +72,9 @@ final class Sealer {
     void start() {
         term.execute(this::awaitCut);
         // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
-        term.execute(() -> context.loop()
-                .orStop(new Waits(context.loop(), term).until("the last seal", () -> basis.requireKept(chain))));
+        // In format version 1 that takes an operator, who must be told.
+        Waits check = context.formatVersion() < 2 ? waits : new Waits(context.loop(), term);
+        term.execute(() -> context.loop().orStop(check.until("the last seal", () -> basis.requireKept(chain))));
     }
 
     /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */

@@ -12,6 +12,7 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -20,6 +21,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.ids.SegmentedIdIndex;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ class RuleAfterForkTest {
     private boolean coldDiskHangs;
     private LoneShard serving = loser;
     private int clicks;
+    private int formatVersion = FormatVersion.newest();
 
     private final LoneControl control = new LoneControl(loser.spec()) {
         @Override
@@ -46,6 +49,11 @@ class RuleAfterForkTest {
             return to.kind() == ShardId.Kind.CLICK
                     ? CompletableFuture.completedFuture(serving.call(request))
                     : noPeer();
+        }
+
+        @Override
+        public int formatVersion() {
+            return formatVersion;
         }
     };
 
@@ -68,8 +76,23 @@ class RuleAfterForkTest {
         control.loop().run(5000);
 
         assertThat(winner.netClicks()).as("the clicks that the rule skipped").isZero();
-        assertThat(outcome().voidedClicks()).isEqualTo(3 + newClicks);
+        assertThat(outcome().voidedClicks())
+                .as("the clicks that the rule voided")
+                .isEqualTo(3 + newClicks);
         assertThat(outcome().state()).isEqualTo(Rule.State.WATCHING);
+    }
+
+    @Test
+    void inFormatVersion1ItNoticesALogThatIsShorter() {
+        formatVersion = 1;
+        itVoidsTheClicksThatTookThosePositions(3, null, false);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks that the rule voided")
+    void inFormatVersion1ItNoticesALogThatHasCaughtUp() {
+        formatVersion = 1;
+        itVoidsTheClicksThatTookThosePositions(8, null, false);
     }
 
     @Test
