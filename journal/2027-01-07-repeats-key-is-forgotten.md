@@ -15,4 +15,4 @@ in the checkpoint: with the rule that they were given, or as refused. A refused 
 **Cost.** A caller that was refused must ask again under a new key. A request that is out of reach is logged. The keys take under 1 MB of a checkpoint.
 
 **Tests.** In `RuleLifeTest`, each failing without the fix: `aKeyThatWasAnsweredWithAnExistingRuleDoesNotBringItBack`, `aLateTryOfARefusedRequestMakesNoRule` and `aRepeatGetsItsRuleThoughItsStartIsNowOutOfReach`.
-Also `ConsoleTruthTest.aRuleThatWasRefusedCanBeAppliedOnceThereIsRoom`.
+Also `ConsoleTruthTest.aRuleThatWasRefusedCanBeAppliedOnceThereIsRoom`. `norInFormatVersion1` is the expected failure before `upgrade finish`.

@@ -296,13 +296,25 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A wrong value that was copied before it was compared](2027-01-07-wrong-state-that-spreads.md)
 - [A wrong void and its retraction stayed in a click's story](2027-01-07-wrong-void-that-cancels.md)
 - [The consent stayed on a drained node, and a survivor was called lacking](2027-01-08-after-lost-disks.md)
+- [A replica asked for the seal of a period before the first](2027-01-08-check-before-the-first-period.md)
+- [The Java client crawled once a batch went in parts](2027-01-08-client-crawls-in-parts.md)
+- [The client reported a click as rejected that an earlier try then counted](2027-01-08-client-forgets-an-unknown-try.md)
+- [A `cold.dir` that was a file or a dangling link gave only its path as the error](2027-01-08-cold-folder-that-is-a-file.md)
 - [The console could not retract a recent void of a click over 62 days old](2027-01-08-console-old-click.md)
 - [A wrong checkpoint was stored though another replica objected](2027-01-08-disputed-claim-with-a-stored-name.md)
+- [`export` asked only seven of nine replicas](2027-01-08-export-asks-seven-of-nine.md)
 - [`feed --follow` exited when its only node restarted](2027-01-08-feed-follow-exits.md)
 - [Before `upgrade finish`, a forked replica never served again](2027-01-08-fork-unseen-under-version-1.md)
+- [Three gaps in `void --retract` on old clicks](2027-01-08-gaps-in-retracting-old-voids.md)
+- [A rule with a limit failed on clicks that were nowhere near it](2027-01-08-limit-rule-fails-on-harmless-clicks.md)
 - [After a fork, a replica's manifest never grew again](2027-01-08-listing-of-a-lost-history.md)
+- [Before `upgrade finish`, going on from a survivor billed clicks twice](2027-01-08-lost-history-before-upgrade-finish.md)
 - [A retraction that was answered `unavailable` had left its miss](2027-01-08-miss-behind-unavailable.md)
 - [A numbered macro passed for a click id](2027-01-08-numbered-macros.md)
+- [`restore --dir` could not be repeated if it was stopped while it wrote the nodes' folders](2027-01-08-restore-stopped-while-writing-folders.md)
 - [While the cold disk hung, an idle click shard held up every rule](2027-01-08-rules-wait-for-a-cold-mark.md)
+- [A sender's verdict took the id of a rule's void](2027-01-08-sender-takes-a-rules-id.md)
 - [A row with one value too many was read shifted](2027-01-08-shifted-row.md)
 - [After a restart, the status named files that had come](2027-01-08-stale-list-of-unrepaired-files.md)
+- [Two commands set aside the same local node](2027-01-08-two-commands-retire-one-node.md)
+- [`causes.csv` spelled two click ids alike](2027-01-08-two-ids-one-spelling-in-csv.md)

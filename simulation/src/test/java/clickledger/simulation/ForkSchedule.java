@@ -107,6 +107,7 @@ final class ForkSchedule {
                 await("a write is confirmed", writers::allAnswered);
                 awaitReady(List.of(forgetful));
             }
+            forgetful.promises().hasOutrunTheMarksOf(ShardId.click(0));
         });
         return Arrays.equals(first, forgetful.dataDisk().peek(birth));
     }

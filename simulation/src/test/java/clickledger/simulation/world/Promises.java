@@ -93,6 +93,11 @@ public final class Promises {
         outdated.values().forEach(witnesses -> witnesses.remove(witness.id()));
     }
 
+    /** That log has started so often that it takes the marks of its lost run on trust. */
+    public void hasOutrunTheMarksOf(ShardId shard) {
+        outdated.keySet().removeIf(log -> log.shard().equals(shard));
+    }
+
     /** Whether it has yet to find out that it was put back. */
     public boolean runsOutdatedLog() {
         return outdated.keySet().stream()
@@ -125,8 +130,8 @@ public final class Promises {
                                 !outdated.getOrDefault(new Incarnation(letter.shard(), letter.from()), Set.of())
                                         .contains(toNode),
                                 Invariant.OLD_DISK_IS_REFUSED,
-                                () -> "a log of node " + node.id() + " speaks to node " + toNode
-                                        + ", which knows it to be old");
+                                () -> "the log of " + letter.shard() + " on node " + node.id() + " speaks to node "
+                                        + toNode + ", which knows it to be old");
             }
         }
         for (Group group : node.world().groups()) {

@@ -24,6 +24,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -48,6 +49,11 @@ class RuleLifeTest {
     private Function<Request<?>, CompletableFuture<?>> interception = _ -> null;
 
     private final LoneControl control = new LoneControl(shard.spec()) {
+        @Override
+        public int formatVersion() {
+            return shard.formatVersion;
+        }
+
         @Override
         @SuppressWarnings("unchecked")
         public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
@@ -493,6 +499,17 @@ class RuleLifeTest {
 
     @Test
     void aKeyThatWasAnsweredWithAnExistingRuleDoesNotBringItBack() {
+        assertALateTryBringsNoRuleBack();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the rule that a late try gives")
+    void norInFormatVersion1() {
+        shard.formatVersion = 1;
+        assertALateTryBringsNoRuleBack();
+    }
+
+    private void assertALateTryBringsNoRuleBack() {
         click(1, START_MS, 3);
         create(of(1));
         RuleRequests.Create repeat = new RuleRequests.Create("second run", of(1), "ann");
