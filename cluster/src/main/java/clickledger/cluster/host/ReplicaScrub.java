@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -75,6 +76,10 @@ final class ReplicaScrub {
     private final Subject subject;
     private final Pacer.Pace pace;
     private final Set<NamedFile> unrepaired = new LinkedHashSet<>();
+
+    /** Those under way whose file has not been replaced since they began. */
+    private final Map<Object, FileRef> readings = new HashMap<>();
+
     private List<String> reported = List.of();
     private String atListed = "";
     private int checkedFiles;
@@ -121,13 +126,24 @@ final class ReplicaScrub {
     }
 
     private CompletableFuture<?> check(NamedFile named, Pacer.Pace at, boolean mayStop) {
-        return new FileCheck(loop, folder, at)
-                .readThrough(named.file())
+        return isIntact(named.file(), at)
                 .thenCompose(intact -> intact ? forget(named) : repair(named, mayStop))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof AccessDeniedException
                         // A copy takes its place, and a restart could do no more.
                         ? repair(named, false)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The pace may hold a reading up for long. Damage in a file that was replaced meanwhile says nothing of the new one. */
+    private CompletableFuture<Boolean> isIntact(FileRef file, Pacer.Pace at) {
+        Object reading = new Object();
+        readings.put(reading, file);
+        return new FileCheck(loop, folder, at)
+                .readThrough(file)
+                .thenCompose(intact -> intact || readings.containsKey(reading)
+                        ? CompletableFuture.completedFuture(intact)
+                        : isIntact(file, at))
+                .whenComplete((_, _) -> readings.remove(reading));
     }
 
     private void repeat(Supplier<CompletableFuture<?>> round) {
@@ -287,6 +303,7 @@ final class ReplicaScrub {
 
     /** The census may have fetched it, and the status must not wait for a pass to come to it again. */
     void copied(FileRef file) {
+        readings.values().removeIf(file::equals);
         if (unrepaired.removeIf(named -> named.file().equals(file))) {
             report();
             Futures.orLog(save());

@@ -209,6 +209,27 @@ class ReplicaScrubTest {
     }
 
     @Test
+    void aFileThatTheCensusFetchesWhileItsCheckWaitsForThePaceIsNotCopiedAgain() throws IOException {
+        run = new Run();
+        ReplicaScrub scrub = new ReplicaScrub(loop, folder, store, new Pacer(loop, RATE), run);
+        List<FileRef> absent = archive.subList(0, 2);
+        List<CompletableFuture<?>> checks = new ArrayList<>();
+        for (FileRef file : absent) {
+            stored.delete(folder.pathOf(file.name()));
+            checks.add(scrub.check(NamedFile.find(store, listed, file.name()).orElseThrow(), _ -> loop.after(5000)));
+        }
+        loop.runFor(1000);
+
+        String fetched = folder.pathOf(absent.getFirst().name());
+        stored.replace(fetched, peer.peek(fetched));
+        scrub.copied(absent.getFirst());
+        loop.runUntil(() -> checks.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(checks).noneMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(copied).containsExactly(absent.getLast().name());
+    }
+
+    @Test
     void aSuspectIsFoundByReadingAFewPartsEvenIfOneOfThemIsDamaged() {
         int damagedDay = DAYS / 2;
         stored.flipBit(folder.pathOf(ArchiveNames.ofDay(damagedDay)));
