@@ -22,7 +22,10 @@ final class ParquetReader {
     private final ArchiveFile listed;
     private final List<Column> schema;
     private final ReadCache cache;
-    private final PageIndex index;
+    private PageIndex index;
+
+    /** Whether it came through the cache, and so may have been read before the file was repaired. */
+    private boolean indexMayBeOld;
 
     /** Each column's latest page, so that rising rows read a page once. */
     private final @Nullable DataPage[] pages;
@@ -37,6 +40,7 @@ final class ParquetReader {
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
         StoredFile file = new StoredFile(store, listed.ref());
         this(file, listed, schema, cache, cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows())));
+        indexMayBeOld = true;
     }
 
     ParquetReader(StoredFile file, ArchiveFile listed, List<Column> schema, ReadCache cache, PageIndex index) {
@@ -84,7 +88,7 @@ final class ParquetReader {
                 }
                 decode(column, row, page);
             } catch (DamagedFileException damage) {
-                throw forgetting(damage);
+                renewIndexOrThrow(damage);
             }
         }
         return text(column, row);
@@ -100,13 +104,18 @@ final class ParquetReader {
             readDictionary(column, row);
             return decode(column, row, readStored(column, row));
         } catch (DamagedFileException damage) {
-            throw forgetting(damage);
+            renewIndexOrThrow(damage);
+            return page(column, row);
         }
     }
 
-    private DamagedFileException forgetting(DamagedFileException damage) {
+    private void renewIndexOrThrow(DamagedFileException damage) {
         cache.forget(listed);
-        return damage;
+        if (!indexMayBeOld) {
+            throw damage;
+        }
+        indexMayBeOld = false;
+        index = new PageIndex(file, schema, listed.rows());
     }
 
     private Stored readStored(int column, int row) {

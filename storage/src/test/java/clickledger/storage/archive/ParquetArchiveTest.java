@@ -332,6 +332,24 @@ class ParquetArchiveTest {
     }
 
     @Test
+    void alsoIfTheFirstReaderMetNoDamageInItsOwnColumn() {
+        SampleSegment rows = awkwardRows(5, 10);
+        ArchivedSegment segment = write(rows);
+        Row first = rows.attempts.getFirst();
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+
+        for (int at = 0; at < bytes.length; at++) {
+            ParquetArchive caching = new ParquetArchive();
+            bytes[at] ^= 4;
+            var _ = catchThrowableOfType(
+                    DamagedFileException.class,
+                    () -> caching.open(store, segment).stampAt(first.position()));
+            bytes[at] ^= 4;
+            assertThat(caching.open(store, segment).attemptAt(first.position())).isEqualTo(first);
+        }
+    }
+
+    @Test
     void noFlippedBitGivesAWrongRow() {
         SampleSegment rows = new SampleSegment();
         for (int i = 0; i < 1030; i++) {
