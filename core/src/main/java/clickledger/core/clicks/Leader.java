@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or refuses a click shard's writes, and passes the admitted ones to the present term's {@link Proposer}. */
@@ -85,7 +86,11 @@ final class Leader {
                         outbox,
                         ids.maxJoinedBytes(),
                         stale -> lookUp(
-                                new StoreVerdicts(stale.group().verdicts()), null, stale.bytes(), stale.answer()))
+                                new StoreVerdicts(stale.group().verdicts()),
+                                null,
+                                false,
+                                stale.bytes(),
+                                stale.answer()))
                 : null;
     }
 
@@ -116,7 +121,7 @@ final class Leader {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admits(verdictBacklog, request.verdicts().size(), answer)) {
-            lookUp(request, isUndone, bytes, answer);
+            lookUp(request, isUndone, isUndone == null, bytes, answer);
         }
         return answer;
     }
@@ -210,8 +215,13 @@ final class Leader {
                 && context.trustedNowMs().orElse(Long.MAX_VALUE) < spec.createdAtMs() - CREATED_AHEAD_MS;
     }
 
+    /** @param asSent whether it comes from its sender, and was neither rescued nor screened before */
     private void lookUp(
-            StoreVerdicts request, @Nullable IntPredicate isUndone, int bytes, CompletableFuture<Stored> answer) {
+            StoreVerdicts request,
+            @Nullable IntPredicate isUndone,
+            boolean asSent,
+            int bytes,
+            CompletableFuture<Stored> answer) {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.mayFindNoVoid() ? context.readBarrier() : CompletableFuture.completedFuture(Done.DONE);
@@ -236,7 +246,7 @@ final class Leader {
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);
-                                    return storeInTurn(request, isUndone, found, bytes);
+                                    return storeInTurn(request, isUndone, asSent, found, bytes);
                                 }),
                         (stored, failure) -> {
                             if (failure == null) {
@@ -248,24 +258,33 @@ final class Leader {
     }
 
     private CompletableFuture<Stored> storeInTurn(
-            StoreVerdicts request, @Nullable IntPredicate isUndone, VoidLookups.Result found, int bytes) {
+            StoreVerdicts request,
+            @Nullable IntPredicate isUndone,
+            boolean asSent,
+            VoidLookups.Result found,
+            int bytes) {
+        Supplier<CompletableFuture<Stored>> store = () -> screenAndStore(request, isUndone, asSent, found, bytes);
         CompletableFuture<Stored> answer;
         if (isUndone != null) {
-            answer = turns.rescue(() -> screenAndStore(request, isUndone, found, bytes));
+            answer = turns.rescue(store);
         } else if (request.onlyIfFound().isEmpty()) {
-            answer = screenAndStore(request, null, found, bytes);
+            answer = store.get();
         } else {
-            answer = turns.undo(() -> screenAndStore(request, null, found, bytes));
+            answer = turns.undo(store);
         }
         verdictBacklog.add(bytes, answer);
         return answer;
     }
 
     private CompletableFuture<Stored> screenAndStore(
-            StoreVerdicts request, @Nullable IntPredicate isUndone, VoidLookups.Result found, int bytes) {
+            StoreVerdicts request,
+            @Nullable IntPredicate isUndone,
+            boolean asSent,
+            VoidLookups.Result found,
+            int bytes) {
         boolean writesVersion2 = context.formatVersion() >= 2;
-        VerdictScreen screen =
-                new VerdictScreen(request, isUndone, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
+        VerdictScreen screen = new VerdictScreen(
+                request, isUndone, asSent, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
         boolean hasMisses = !screen.misses().isEmpty();
         CompletableFuture<?> turnsBegun =
                 logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns());

@@ -35,11 +35,13 @@ final class VerdictScreen {
 
     /**
      * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken. Null unless they are rescued
+     * @param asSent whether they come from their sender, who may not retract a rule's void before it is given
      * @param notesMisses whether the log may hold {@link ClickEntry.Misses}
      */
     VerdictScreen(
             StoreVerdicts request,
             @Nullable IntPredicate isUndone,
+            boolean asSent,
             VoidLookups.Result found,
             Verdicts.Outlook stored,
             QueuedWaits queued,
@@ -71,7 +73,7 @@ final class VerdictScreen {
                     if (notesMisses) {
                         id.assumeMiss(verdict);
                     }
-                } else if (isUndone == null && request.needsRulesVoid(verdict) && !id.holdsKey(verdict)) {
+                } else if (asSent && request.needsRulesVoid(verdict) && !id.holdsKey(verdict)) {
                     statuses[place] = ItemStatus.NO_VOID.code();
                 } else {
                     if (wouldWait) {

@@ -63,6 +63,9 @@ class RuleAfterForkTest {
         click(loser, WATCHED, 3);
         create(limit);
         winner.log.addAll(loser.log);
+        for (int ledger = 0; ledger < loser.ledgers.size(); ledger++) {
+            winner.ledgers.get(ledger).batches.addAll(loser.ledgers.get(ledger).batches);
+        }
         winner.rebuild();
         click(loser, OTHER, 5);
         control.loop().run(5000);
@@ -89,7 +92,7 @@ class RuleAfterForkTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks that the rule voided")
+    @KnownIssue(failsWith = "the clicks that the rule skipped")
     void inFormatVersion1ItNoticesALogThatHasCaughtUp() {
         formatVersion = 1;
         itVoidsTheClicksThatTookThosePositions(8, null, false);

@@ -81,6 +81,19 @@ class VerdictRequestsTest {
     }
 
     @Test
+    void alsoIfTheClockLeapsBetweenItsLookupAndItsEntry() {
+        LoneShard shard = withTwoClicksOfOneId();
+        String id = "rule-1-" + LATER_MS;
+
+        var leap = shard.send(new AdvanceClock(LATER_MS + 7_200_000));
+        shard.call(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(retractionOf(id, REUSED), LATER_MS)), true));
+        shard.await(leap);
+        shard.store(voidOf(id, REUSED, LATER_MS));
+
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
     void aMissedRetractionMissesAgainAfterACheckpointAndARestart() {
         LoneShard shard = withTwoClicksOfOneId();
         Item retraction = new Item(retractionOf("v", REUSED), true);
