@@ -318,3 +318,6 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [After a restart, the status named files that had come](2027-01-08-stale-list-of-unrepaired-files.md)
 - [Two commands set aside the same local node](2027-01-08-two-commands-retire-one-node.md)
 - [`causes.csv` spelled two click ids alike](2027-01-08-two-ids-one-spelling-in-csv.md)
+- [A damaged footer stayed in the cache after the file's repair](2027-01-08-footer-outlived-its-repair.md)
+- [A rescued retraction was dropped if the clock leapt under it](2027-01-08-retraction-screened-twice.md)
+- [The scrubber copied a sound file again, and told of damage](2027-01-08-sound-file-copied-again.md)

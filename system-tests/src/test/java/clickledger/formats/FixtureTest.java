@@ -48,7 +48,7 @@ class FixtureTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "0.2.0", "0.1.0-then-0.2.0"})
+    @ValueSource(strings = {"0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
