@@ -28,7 +28,7 @@ const UNPUBLISHED_REFRESH_MS = 1_000;
 
 /** @typedef {{verdict: Api.Verdict, isOwn: boolean, isTooOld: boolean}} Row */
 /** @typedef {{story: Api.Story, rows: Row[], isTooOld: boolean}} Found */
-/** @typedef {{why: string, rows: Row[]}} NotFound */
+/** @typedef {{why: string, rows: Row[], unlistedVoids: string[]}} NotFound */
 
 /**
  * One click id: its attempts and verdicts, and the way to its invoice.
@@ -64,7 +64,7 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
       wordsOn(404, get("/v1/clicks", query, signal)),
       get("/v1/status", {}, signal),
     ]);
-    if (typeof story === "string") return { why: story, rows: await rowsWithoutStory(now) };
+    if (typeof story === "string") return { why: story, ...(await verdictsWithoutStory(now)) };
     // The page stays with its click, also when that ages or its id is used again.
     query.event_time = story.event_time ?? query.event_time;
     const isOwn = await ownVerdicts(story, named, signal);
@@ -79,28 +79,37 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
   /**
    * A click's story ends after 62 days, while a later void of it can still be retracted.
    * @param {string | null} now
-   * @returns {Promise<Row[]>}
+   * @returns {Promise<Omit<NotFound, "why">>}
    */
-  async function rowsWithoutStory(now) {
-    /** @type {{verdicts: Api.Verdict[]} | string} */
+  async function verdictsWithoutStory(now) {
+    /** @type {{verdicts: Api.Verdict[], unlisted_voids: string[]} | string} */
     const list = await wordsOn(409, get("/v1/verdicts", { click_id: id }, signal));
+    if (typeof list === "string") return { rows: [], unlistedVoids: [] };
     const isMeant = (/** @type {string} */ time) =>
       !query.event_time || Math.abs(Date.parse(time) - Date.parse(query.event_time)) < MAX_AGE_MS / 2;
-    return (typeof list === "string" ? [] : list.verdicts).map((verdict) => ({
+    const rows = list.verdicts.map((verdict) => ({
       verdict,
       isOwn: verdict.click_event_time ? isMeant(verdict.click_event_time) : false,
       isTooOld: isOutOfReach(verdict.received_at, now),
     }));
+    return { rows, unlistedVoids: list.unlisted_voids };
   }
 
   /** @param {NotFound} notFound */
-  function renderWithoutStory({ why, rows }) {
+  function renderWithoutStory({ why, rows, unlistedVoids }) {
     /** @type {Column<Row>[]} */
     const columns = [
       ...verdictColumns(rows, (row) => row.isOwn && retraction(row)),
       { title: "Click of", cell: ({ verdict }) => verdict.click_event_time && formatSecond(verdict.click_event_time) },
     ];
-    return [card("Not found", empty(why)), rows.length > 0 && card("Verdicts with this id", table(columns, rows))];
+    const standing = unlistedVoids.map((time) =>
+      note(`The click of ${formatSecond(time)} is void by a void that is not listed.`),
+    );
+    return [
+      card("Not found", empty(why)),
+      standing.length > 0 && card("Void clicks with this id", standing),
+      rows.length > 0 && card("Verdicts with this id", table(columns, rows)),
+    ];
   }
 
   /** @param {Found | NotFound} found */

@@ -638,6 +638,27 @@ class ConsoleTruthTest {
                         .isEqualTo("accepted"));
     }
 
+    @Test
+    @Order(AFTER_THE_OTHERS + 3)
+    void aClickPastItsStoryIsSaidToBeVoidByAVoidThatIsNoLongerListed() {
+        Instant then = cluster.now();
+        storeClicks(51, "buried");
+        cluster.store("/v1/verdicts", List.of(voidAt("at-once", "buried", then)));
+        cluster.setClock(then.plus(Duration.ofDays(4)));
+        cluster.store("/v1/verdicts", List.of(voidAt("undone", "buried", then)));
+        cluster.store("/v1/verdicts", List.of(verdict("undone", "buried", "retract")));
+        cluster.setClock(then.plus(Duration.ofDays(65)));
+        ManualCluster.eventually()
+                .untilAsserted(() -> assertThat(cluster.node(1)
+                                .read("/v1/verdicts?click_id=buried")
+                                .get("unlisted_voids"))
+                        .hasSize(1));
+
+        browser.open("/clicks?id=buried&event_time=" + then);
+        browser.seesInCard("Verdicts with this id", "undone", "retract");
+        browser.sees("is void by a void that is not listed");
+    }
+
     private static void signIn(String token) {
         browser.start(cluster.node(1).url());
         browser.signIn(token);
