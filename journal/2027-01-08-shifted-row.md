@@ -9,10 +9,10 @@
 
 **Fix.** It is padding only if the last column must have a value, or if no column before it can hold text, a leading id aside. Any other such row is bad.
 
-**Options that lost.** To refuse all padding fails every row of an export that ends its lines with a separator. To compare the rows with each other can't work: all 100 were shifted alike.
+**Options that lost.** To refuse all padding fails every row of an export that ends its lines with a separator. To compare the rows with each other is not enough: all 100 were shifted alike.
 
-**Cost.** Such an export is now refused, row by row, if a text comes before an optional last column. A separator at the end of its header mends it.
+**Cost.** Such an export is now refused, row by row, if a text comes before an optional last column. Taking the last separator off its rows mends it, if they are sound. The first advice, to add one to the header, [let shifted rows through](2027-01-08-shifted-row-under-a-padded-header.md).
 
-**What stays.** A row that is shifted and also lacks its required last value is byte for byte a padded one. So is `a,b,` under `click_id,reason`, if the id was `a,b`.
+**What stays.** A row that is shifted and also lacks its required last value is byte for byte a padded one. So is `a,b,` under `click_id,reason`, if the id was `a,b`. Both are now refused if another row is shorter.
 
 **Tests.** All five cases of `FileReadingTest.aSeparatorInATextDoesNotHideBehindAnEmptyLastValue` failed without the fix. `aSeparatorMayEndARowThatCannotHaveShifted` guards the padding.

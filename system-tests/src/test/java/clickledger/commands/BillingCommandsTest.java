@@ -32,6 +32,9 @@ class BillingCommandsTest {
     private static final String WINDOW = "17-4211-" + NOON.getEpochSecond() / 60;
     private static final String HOSTILE = "=1+1,\"<script>\u001b[2J";
 
+    /** By advertiser. */
+    private static final Map<Integer, String> ODD_IDS = Map.of(105, "'NULL", 106, "NULL", 107, "1.5E17", 108, "-x");
+
     @TempDir
     static Path directory;
 
@@ -46,7 +49,7 @@ class BillingCommandsTest {
         List<Map<String, Object>> clicks = new ArrayList<>();
         for (int i = 0; i < 12; i++) {
             clicks.add(click("c" + i, 17, 4211, NOON, 250_000));
-            clicks.add(click("other" + i, 100 + i, 1, NOON, 5_000));
+            clicks.add(click(ODD_IDS.getOrDefault(100 + i, "other" + i), 100 + i, 1, NOON, 5_000));
         }
         clicks.add(clicks.getFirst());
         cluster.store("/v1/clicks", clicks);
@@ -251,6 +254,19 @@ class BillingCommandsTest {
                         .get("/v1/advertisers/17/ledger/" + entryId + "/causes.csv")
                         .text())
                 .endsWith(",-0.250000,v1,,,invalid traffic\r\n");
+    }
+
+    @Test
+    void voidReadsTheSameIdsFromAnEntrysCauses() throws IOException {
+        for (Map.Entry<Integer, String> odd : ODD_IDS.entrySet()) {
+            String ledger = "/v1/advertisers/" + odd.getKey() + "/ledger";
+            String entryId = row(api.list(ledger, "entries", 100).getFirst(), "entry_id");
+            Path file = Files.writeString(
+                    directory.resolve("causes.csv"),
+                    api.get(ledger + "/" + entryId + "/causes.csv").text());
+            assertThat(row(run("void --dry-run " + file).lastLineAsJson(), "click_id"))
+                    .isEqualTo(odd.getValue());
+        }
     }
 
     @Test

@@ -1,5 +1,8 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.Artifacts;
+import clickledger.server.http.ColumnNames;
+import clickledger.server.http.CsvGuard;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ final class CsvRows implements RowSource {
     private final char separator;
     private final List<String> aboveHeader;
     private CsvHeader header;
+    private Padding padding = new Padding();
 
     /** Where the next row starts. */
     private long line;
@@ -76,7 +80,7 @@ final class CsvRows implements RowSource {
             // "click_id;" is a column's name to every separator, and two columns to the right one.
             for (char candidate : SEPARATORS) {
                 List<String> split = split(content, candidate);
-                if (split.size() > names.size() && split.stream().anyMatch(WantedFields::namesClickId)) {
+                if (split.size() > names.size() && split.stream().anyMatch(ColumnNames::namesClickId)) {
                     names = split;
                     separator = candidate;
                 }
@@ -99,6 +103,7 @@ final class CsvRows implements RowSource {
             readInto(rows);
         } finally {
             rows.release();
+            rows.stopLookingAhead();
         }
     }
 
@@ -157,6 +162,8 @@ final class CsvRows implements RowSource {
                 if (isHeader(values, listener)) {
                     refuseTwoHeaders(values, listener);
                     header = CsvHeader.of(values, fields, line);
+                    padding = new Padding();
+                    listener.stopLookingAhead();
                 } else if (mayHideAHeader(values)) {
                     throw twoReadings(values, listener);
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
@@ -187,7 +194,7 @@ final class CsvRows implements RowSource {
      */
     private boolean isHeader(List<String> values, HeldRows rows) throws IOException {
         int at = IntStream.range(0, values.size())
-                .filter(i -> WantedFields.namesClickId(values.get(i)))
+                .filter(i -> ColumnNames.namesClickId(values.get(i)))
                 .findFirst()
                 .orElse(-1);
         if (at < 0) {
@@ -237,8 +244,7 @@ final class CsvRows implements RowSource {
         if (rows.holdsARow()
                 && !header.isRepeatedBy(values)
                 && values.stream()
-                        .anyMatch(
-                                value -> WantedFields.namesClickId(value) || HiddenHeaders.hasOtherSeparator(value))) {
+                        .anyMatch(value -> ColumnNames.namesClickId(value) || HiddenHeaders.hasOtherSeparator(value))) {
             rows.drop();
             throw new IOException(
                     "line " + header.line() + " and line " + line + " may each be the header, so no row was"
@@ -254,7 +260,7 @@ final class CsvRows implements RowSource {
                 + " it is a row, mend it, and put an apostrophe (') before a value that says click_id");
     }
 
-    private void hand(List<String> values, Listener listener) {
+    private void hand(List<String> values, HeldRows listener) {
         if (IntStream.range(0, values.size()).anyMatch(column -> swallowsRows(column, values.get(column)))) {
             listener.badRow(
                     line,
@@ -262,7 +268,10 @@ final class CsvRows implements RowSource {
                             + " read; double the quotes within a value, or if it does have several lines,"
                             + " begin it with an apostrophe (')");
         } else if (isTooLong(values)) {
-            listener.badRow(line, "it has more values than the header has columns; quote any with a " + separator);
+            listener.badRow(
+                    line,
+                    "it has more values than the header has columns; name each column, and quote any value with a "
+                            + separator);
         } else {
             Map<String, Cell> cells = new HashMap<>();
             header.columns().forEach((field, column) -> {
@@ -271,13 +280,33 @@ final class CsvRows implements RowSource {
                     cells.put(field, cell);
                 }
             });
-            listener.row(
+            handByWidth(values.size(), cells, listener);
+        }
+    }
+
+    private void handByWidth(int width, Map<String, Cell> cells, HeldRows rows) {
+        if (width < header.namedWidth()) {
+            rows.row(
                     line,
                     cells,
-                    values.size() >= header.namedWidth()
-                            ? null
-                            : "it has " + values.size() + " values, and the header " + header.namedWidth()
-                                    + " columns; it may have been cut short");
+                    "it has " + width + " values, and the header " + header.namedWidth()
+                            + " columns; it may have been cut short");
+            return;
+        }
+        long at = line;
+        Padding ofItsFile = padding;
+        String problem = ofItsFile.measure(at, width);
+        if (problem != null) {
+            rows.badRow(at, problem);
+        } else if (width == header.namedWidth() || header.namedWidth() == 1) {
+            // No row can be shorter, or there is no column to shift into.
+            rows.stopLookingAhead();
+            rows.row(at, cells, null);
+        } else {
+            if (ofItsFile.isOpen()) {
+                rows.lookAhead();
+            }
+            rows.paddedRow(at, cells, () -> ofItsFile.judge(at, width, separator));
         }
     }
 
@@ -296,15 +325,11 @@ final class CsvRows implements RowSource {
 
     /**
      * A separator within a value moves the values after it, so even an empty one past the end can mean damage. It is
-     * only padding if the header rules that out, and no two values can be the halves of a number.
+     * only padding if the header rules that out, and no two values can be the halves of a number. A value past the last
+     * name is how a spreadsheet saves a shifted row. What passes here must still fit the file's {@link Padding}.
      */
     private boolean isTooLong(List<String> values) {
-        if (!IntStream.range(header.width(), values.size()).allMatch(i -> isEmpty(values.get(i)))) {
-            return true;
-        }
-        boolean spillsIntoPadding =
-                !IntStream.range(header.namedWidth(), values.size()).allMatch(i -> isEmpty(values.get(i)));
-        if (spillsIntoPadding && separator == ',' && hasSplitNumber(values)) {
+        if (!values.stream().skip(header.namedWidth()).allMatch(CsvRows::isEmpty)) {
             return true;
         }
         return values.size() > header.width()

@@ -3,14 +3,18 @@ package clickledger.cli.files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps rows back, in their order, while the header above them may yet turn out to be a title. */
+/** Keeps rows back, in their order, while the header above them may yet turn out to be a title, or a padded row too long. */
 final class HeldRows implements RowSource.Listener {
+    private static final int MAX_ROWS_AHEAD = 10_000;
+
     private final RowSource.Listener listener;
     private final List<Runnable> held = new ArrayList<>();
     private boolean isHolding = true;
     private boolean holdsARow;
+    private boolean isLookingAhead;
 
     HeldRows(RowSource.Listener listener) {
         this.listener = listener;
@@ -32,11 +36,40 @@ final class HeldRows implements RowSource.Listener {
         pass(() -> listener.note(line, remark));
     }
 
+    /** A row whose problem is asked for only as it is passed on. */
+    void paddedRow(long line, Map<String, Cell> cells, Supplier<@Nullable String> problem) {
+        holdsARow |= isHolding;
+        pass(() -> {
+            String found = problem.get();
+            if (found == null) {
+                listener.row(line, cells, null);
+            } else {
+                listener.badRow(line, found);
+            }
+        });
+    }
+
+    /** Holds the next rows, as many as there is room for. */
+    void lookAhead() {
+        isLookingAhead = true;
+    }
+
+    void stopLookingAhead() {
+        isLookingAhead = false;
+        passOn();
+    }
+
     private void pass(Runnable call) {
-        if (isHolding) {
-            held.add(call);
-        } else {
-            call.run();
+        held.add(call);
+        isLookingAhead &= held.size() < MAX_ROWS_AHEAD;
+        passOn();
+    }
+
+    private void passOn() {
+        if (!isHolding && !isLookingAhead) {
+            List<Runnable> calls = List.copyOf(held);
+            held.clear();
+            calls.forEach(Runnable::run);
         }
     }
 
@@ -44,12 +77,11 @@ final class HeldRows implements RowSource.Listener {
         return holdsARow;
     }
 
-    /** From now on nothing is held. */
+    /** The header is no title. */
     void release() {
-        List<Runnable> calls = List.copyOf(held);
-        drop();
         isHolding = false;
-        calls.forEach(Runnable::run);
+        holdsARow = false;
+        passOn();
     }
 
     void drop() {

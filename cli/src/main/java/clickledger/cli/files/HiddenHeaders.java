@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -49,7 +50,7 @@ final class HiddenHeaders {
 
     static boolean hasOtherSeparator(String line) {
         String[] names = ANY_SEPARATOR.split(line, -1);
-        return names.length > 1 && Arrays.stream(names).anyMatch(WantedFields::namesClickId);
+        return names.length > 1 && Arrays.stream(names).anyMatch(ColumnNames::namesClickId);
     }
 
     private static boolean fits(List<String> values, CsvHeader header) {
@@ -59,7 +60,7 @@ final class HiddenHeaders {
 
     private static long otherFieldsNamed(List<String> values, WantedFields fields) {
         return values.stream()
-                .filter(value -> !WantedFields.namesClickId(value) && fields.named(value) != null)
+                .filter(value -> !ColumnNames.namesClickId(value) && fields.named(value) != null)
                 .count();
     }
 
@@ -76,7 +77,7 @@ final class HiddenHeaders {
     private static boolean isName(int column, List<String> values, CsvHeader header) {
         String value = values.get(column);
         int idColumn = header.clickIdColumn();
-        if (!WantedFields.namesClickId(value)) {
+        if (!ColumnNames.namesClickId(value)) {
             return column == 0
                     && NAME_ENDS_A_VALUE.matcher(value).find()
                     && !value.startsWith("'")
@@ -98,7 +99,7 @@ final class HiddenHeaders {
     /** Whether the rows below read the same, be this a header or a row, and it is not both. */
     private static boolean leavesColumnsAsTheyAre(int column, List<String> values, CsvHeader header) {
         return column == header.clickIdColumn()
-                && WantedFields.namesClickId(values.get(column))
+                && ColumnNames.namesClickId(values.get(column))
                 && (header.columns().size() == 1
                         || values.stream().filter(value -> !value.isBlank()).count() == 1);
     }

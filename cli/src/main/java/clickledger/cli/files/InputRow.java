@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.Artifacts;
 import clickledger.server.http.Values;
 import java.math.BigDecimal;
 import java.time.Instant;

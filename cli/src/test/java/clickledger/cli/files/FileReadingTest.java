@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.server.http.Csv;
+import clickledger.server.http.CsvGuard;
 import clickledger.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -363,6 +364,60 @@ class FileReadingTest {
     void aSeparatorMayEndARowThatCannotHaveShifted(String rows) throws IOException {
         assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
         assertThat(printed("click_id")).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            campaign,cost_micros,source,  ! Sale,1,   ! Sale, 2027,250000,
+            campaign,cost_micros,source,  ! Sale,1,   ! Sale, 2027,250000,pub
+            campaign,cost_micros,source,  ! Sale,1,,  ! Sale, 2027,250000,pub
+            campaign,cost_micros,source,  ! Sale,1,,  ! Sale, 2027,250000,,
+            campaign,cost_micros,source,, ! Sale,1,   ! Sale, 2027,250000,
+            campaign,cost_micros,source,, ! Sale,1,,  ! Sale, 2027,250000,,
+            campaign,cost_micros          ! Sale,1    ! Sale, 2027,
+            cost_micros,source,           ! 1,        ! 250,000,
+            cost_micros,source,           ! 1,        ! 2,50,
+            cost_micros,source,           ! 1,,       ! 1,Brand, US
+            """)
+    void aShiftedRowDoesNotPassForAPaddedOne(String columns, String sound, String shifted) throws IOException {
+        String header = "click_id,advertiser_id,ad_id,event_time," + columns + "\n";
+        String good = "good,1,1,1799150403000," + sound + "\n";
+        String bad = "bad,1,1,1799150403000," + shifted + "\n";
+
+        assertThat(run("import", header + bad + good + bad, UTF_8)).isOne();
+
+        assertThat(printed("click_id")).containsExactly("good");
+        assertThat(err.toString()).contains("rows.txt:2: ", "rows.txt:4: ", "quote any");
+    }
+
+    @Test
+    void eachOfJoinedFilesHasItsOwnPaddingAndRowsKeepTheirOrder() throws IOException {
+        StringBuilder rows = new StringBuilder();
+        List<String> ids = new ArrayList<>();
+        for (int ofHeader : List.of(2, 0, 1)) {
+            for (int ofRows = ofHeader; ofRows >= 0; ofRows--) {
+                rows.append("click_id,reason,public_reason" + ",".repeat(ofHeader) + "\n,,\n\n");
+                for (String reasons : List.of(",\"bot, says x\",", ",bot,invalid")) {
+                    ids.add("c" + ids.size());
+                    rows.append(ids.getLast() + reasons + ",".repeat(ofRows) + "\n");
+                }
+            }
+        }
+        assertThat(run("void", rows.toString(), UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).isEqualTo(ids);
+    }
+
+    @Test
+    void longerRowsAreNamedEvenIfTheShorterOneComesTooLateToHoldThemBack() throws IOException {
+        String header = "click_id,reason,public_reason,\n";
+        String shifted = "a,click farm, says x,\n";
+        assertThat(run("void", header + shifted.repeat(9_999) + "b,bot,", UTF_8))
+                .isOne();
+        assertThat(printed("click_id")).containsExactly("b");
+
+        assertThat(run("void", header + shifted.repeat(10_000) + "b,bot,", UTF_8))
+                .isOne();
+        assertThat(err.toString()).contains("rows.txt:10002: it has fewer values than the rows from line 2 on");
     }
 
     @Test

@@ -7,6 +7,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Caller;
+import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Money;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -80,8 +81,9 @@ record Cause(
                 change.verdict() == null ? null : CausingVerdict.of(change.verdict(), caller));
     }
 
+    /** With its texts guarded, so that {@code void} reads the same click from it. */
     List<@Nullable Object> row() {
-        return Arrays.asList(
+        List<@Nullable Object> row = Arrays.asList(
                 change,
                 at,
                 salt,
@@ -94,5 +96,11 @@ record Cause(
                 verdict == null ? null : verdict.reason(),
                 verdict == null ? null : verdict.author(),
                 verdict == null ? null : verdict.publicReason());
+        for (int column = 0; column < row.size(); column++) {
+            if (row.get(column) instanceof String text) {
+                row.set(column, CsvGuard.guarded(COLUMNS.get(column), text));
+            }
+        }
+        return row;
     }
 }

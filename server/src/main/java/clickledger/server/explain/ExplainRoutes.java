@@ -117,7 +117,7 @@ public final class ExplainRoutes {
                                                 : Call.decodeCursor(cursor, CauseCursor.class),
                                         CSV_PAGE_ROWS),
                                 EntryCauses.Listing::nextCursor,
-                                page -> Csv.rows(
+                                page -> Csv.guardedRows(
                                         page.causes().stream().map(Cause::row).toList()))
                         .attachment(Csv.CONTENT_TYPE, "causes-" + entry.entry().entryId() + ".csv"));
     }

@@ -32,7 +32,7 @@ public final class Csv {
     }
 
     /** For text that has its apostrophes already. */
-    public static byte[] guardedRows(List<List<String>> rows) {
+    public static byte[] guardedRows(List<? extends List<? extends @Nullable Object>> rows) {
         return rows(rows, UnaryOperator.identity());
     }
 

@@ -1,6 +1,5 @@
-package clickledger.cli.files;
+package clickledger.server.http;
 
-import clickledger.server.http.Csv;
 import java.util.regex.Pattern;
 
 /**
@@ -9,20 +8,20 @@ import java.util.regex.Pattern;
  * text has one spelling and each spelling one text.
  */
 public final class CsvGuard {
-    static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+\\z");
+    public static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+\\z");
 
     private CsvGuard() {}
 
     /** The value of a field, as it must be written to be read back unchanged. */
     public static String guarded(String field, String text) {
-        return needsGuard(field.equals(WantedFields.CLICK_ID), text) ? "'" + text : text;
+        return needsGuard(field.equals("click_id"), text) ? "'" + text : text;
     }
 
-    static boolean isGuarded(boolean clickId, String written) {
+    public static boolean isGuarded(boolean clickId, String written) {
         return written.startsWith("'") && needsGuard(clickId, written.substring(1));
     }
 
-    static boolean hasLineBreak(String text) {
+    public static boolean hasLineBreak(String text) {
         return text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
     }
 
@@ -41,7 +40,7 @@ public final class CsvGuard {
         return Csv.isFormula(text)
                 || OUTER_SPACE.matcher(text).find()
                 || hasLineBreak(text)
-                || WantedFields.namesClickId(text)
+                || ColumnNames.namesClickId(text)
                 || (clickId ? Artifacts.inId(text) != null : Artifacts.isNull(text));
     }
 }

@@ -1,4 +1,4 @@
-package clickledger.cli.files;
+package clickledger.server.http;
 
 import java.util.List;
 import java.util.Set;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What databases, spreadsheets and scripts leave in place of a value. Taken for an id, such text counts different clicks
  * as one, or one click a second time.
  */
-final class Artifacts {
+public final class Artifacts {
     private static final Set<String> NULLS = Set.of("NULL", "null", "\\N", "NaN", "nan", "NaT", "<NA>", "None", "#N/A");
 
     /** Trackers number their macros, as in {@code aff_sub2}. An id in brackets has more digits. */
@@ -48,7 +48,7 @@ final class Artifacts {
     private Artifacts() {}
 
     /** Why this text is probably not the id that was meant, or null. */
-    static @Nullable String inId(String text) {
+    public static @Nullable String inId(String text) {
         if (ORDINARY.matcher(text).matches()) {
             return null;
         }
@@ -60,7 +60,7 @@ final class Artifacts {
     }
 
     /** Whether a CSV value is how some program writes a null. Words such as {@code unknown} may be a real source. */
-    static boolean isNull(String text) {
+    public static boolean isNull(String text) {
         return NULLS.contains(text);
     }
 }
