@@ -27,12 +27,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Backs up a cluster that has sealed one day and is taking the next day's clicks, destroys it, and restores it. */
@@ -253,6 +254,13 @@ class BackupAndRestoreTest {
 
             assertThat(restore.exitCode()).isOne();
             assertThat(restore.err()).contains(file + " is damaged");
+            try {
+                assertThat(clickledger("local up --only 1 --dir", out.resolve("new"))
+                                .err())
+                        .contains("a restore that has not finished");
+            } finally {
+                LocalCluster.open(out.resolve("new")).kill();
+            }
         } finally {
             Files.write(file, sound);
         }
@@ -268,17 +276,63 @@ class BackupAndRestoreTest {
     void soCanOneThatEndedWhileItWroteTheNodesFolders(@TempDir Path out) throws IOException {
         Path obstacle = Files.createDirectory(out.resolve("admin.token.draft"));
         int port = Ports.free();
-        Supplier<Command> restore =
-                () -> clickledger("restore --nodes 1 --from", backups, "--dir", out, "--port", port);
-        assertThat(restore.get().exitCode()).isOne();
+        assertThat(restoreInto(out, port).exitCode()).isOne();
         assertThat(out.resolve("node-1/config")).exists();
         Files.delete(obstacle);
 
         Path used = Files.createDirectory(out.resolve("node-1/data"));
-        assertThat(restore.get().err()).contains("holds nodes' folders");
+        assertThat(restoreInto(out, port).err()).contains("holds nodes' folders");
         Files.delete(used);
 
-        restore.get().succeeded();
+        restoreInto(out, port).succeeded();
+    }
+
+    @Test
+    void aRefusedRestoreChangesNothing(@TempDir Path out) throws IOException {
+        int port = Ports.free();
+        assertThat(restoreInto(out, 0).err()).contains("cannot place");
+        assertThat(out).isEmptyDirectory();
+
+        restoreInto(out, port).succeeded();
+        String token = LocalCluster.open(out).token();
+        assertThat(restoreInto(out, 0).err()).contains("cannot place");
+        assertThat(LocalCluster.open(out).token()).isEqualTo(token);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "admin.token",
+                "node-2/node.key",
+                "node-1/notes",
+                "node-1/config/lock",
+                "node-1/data/notes",
+                "node-1/data/click-0/log"
+            })
+    void aRestoreDeletesNoFileThatNoRestoreWrote(String name, @TempDir Path out) throws IOException {
+        int port = Ports.free();
+        restoreInto(out, port).succeeded();
+        Path file = out.resolve(name);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "mine");
+
+        assertThat(restoreInto(out, port).exitCode()).isOne();
+        assertThat(file).hasContent("mine");
+    }
+
+    @Test
+    void norAClusterThatWasPutWhereARestoreHadStopped(@TempDir Path out) throws IOException {
+        int port = Ports.free();
+        LocalCluster other = LocalCluster.create(out, port, new LocalCluster.Shape(1, null, Map.of()));
+        String token = other.token();
+        Files.createFile(out.resolve("restore.unfinished"));
+
+        assertThat(restoreInto(out, port).err()).contains("holds a cluster already");
+        assertThat(other.token()).isEqualTo(token);
+    }
+
+    private Command restoreInto(Path directory, int port) {
+        return clickledger("restore --nodes 1 --from", backups, "--dir", directory, "--port", port);
     }
 
     @Test

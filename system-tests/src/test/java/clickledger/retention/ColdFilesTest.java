@@ -184,6 +184,17 @@ class ColdFilesTest {
         assertThat(oldArchiveFile(restoreInto(other))).isSymbolicLink().isRegularFile();
     }
 
+    @Test
+    void aRestoreReplacesItsColdFolderOnlyUntilACopyOfTheNodeHasUsedThat(@TempDir Path other) throws IOException {
+        Path replaced = restoreInto(other).coldDir();
+        NodeConfig config = restoreInto(other);
+        assertThat(replaced).doesNotExist();
+        Files.createDirectory(config.coldDir().resolve("disk-label-of-the-copy"));
+
+        assertThat(tryRestore(other, other.resolve("cold")).err()).contains("holds a cluster already");
+        assertThat(oldArchiveFile(config)).isRegularFile();
+    }
+
     private static NodeConfig restoreInto(Path other) throws IOException {
         tryRestore(other, other.resolve("cold")).succeeded();
         return NodeConfig.read(other.resolve("restored/node-1/config"));

@@ -8,13 +8,10 @@ import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.server.node.NodeFiles;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -30,11 +27,6 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
     private static final int MAX_NAMED_TOKENS = 20;
-
-    /** Lies in a local cluster's folder while its nodes' configurations are written or deleted, and so can't tell whose they are. */
-    private static final String UNFINISHED = "restore.unfinished";
-
-    private static final String DATA = "data";
 
     /** @param revivedTokens those of the working ones that are known to have been revoked after the snapshot */
     record Result(
@@ -117,75 +109,18 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private Restore createLocal(Path directory) throws IOException {
         Restore restore = Restore.of(new BackupFolder(from), snapshot, settings);
-        discardEarlierAttempt(directory);
-        if (!LocalCluster.exists(directory) && LocalCluster.nodesIn(directory).isEmpty()) {
-            markUnfinished(directory);
+        if (!EarlierAttempt.isAllIn(directory)) {
+            LocalCluster.requireVacant(directory);
         }
-        for (LocalNode node : LocalCluster.create(directory, port, new LocalCluster.Shape(nodes, null, settings))
-                .nodes()) {
-            restore.define(NodeConfig.read(node.configDir()).definition()).write(node.configDir());
-        }
-        Files.delete(directory.resolve(UNFINISHED));
-        for (LocalNode node : LocalCluster.open(directory).nodes()) {
+        NewCluster founding = LocalCluster.plan(port, new LocalCluster.Shape(nodes, null, settings))
+                .continuing(restore);
+        Durable.createDirectories(directory);
+        Durable.replace(directory.resolve(LocalCluster.RESTORE_MARK), new byte[0]);
+        EarlierAttempt.discard(directory, output);
+        for (LocalNode node : LocalCluster.write(directory, port, founding).nodes()) {
             restore.seed(NodeConfig.read(node.configDir()), null);
         }
+        new LocalDisk(directory).delete(LocalCluster.RESTORE_MARK);
         return restore;
-    }
-
-    /** A restored cluster that has never started holds nothing but a copy of a backup. */
-    private void discardEarlierAttempt(Path directory) throws IOException {
-        List<LocalNode> nodes = LocalCluster.nodesIn(directory);
-        if (!isUnfinished(directory, nodes)) {
-            if (!LocalCluster.exists(directory) || nodes.isEmpty()) {
-                return;
-            }
-            for (LocalNode node : nodes) {
-                if (!isUnusedRestore(node.config())) {
-                    return;
-                }
-            }
-            for (LocalNode node : nodes) {
-                discardColdFolder(node.config().coldDir());
-                new LocalDisk(node.directory()).delete(DATA);
-            }
-            markUnfinished(directory);
-        }
-        for (LocalNode node : nodes) {
-            new LocalDisk(directory).delete(node.directory().getFileName().toString());
-        }
-        Files.deleteIfExists(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
-    }
-
-    private static void markUnfinished(Path directory) throws IOException {
-        Durable.createDirectories(directory);
-        Durable.replace(directory.resolve(UNFINISHED), new byte[0]);
-    }
-
-    /** The mark alone doesn't tell, since someone may have started a cluster there since. */
-    private static boolean isUnfinished(Path directory, List<LocalNode> nodes) {
-        return Files.exists(directory.resolve(UNFINISHED))
-                && nodes.stream()
-                        .noneMatch(node -> hasStarted(node.configDir())
-                                || Files.exists(node.directory().resolve(DATA), LinkOption.NOFOLLOW_LINKS));
-    }
-
-    private static boolean hasStarted(Path configDir) {
-        return Files.exists(configDir.resolve("lock"));
-    }
-
-    /** The next attempt is another cluster, with a cold folder of its own. This one may be why the last has failed. */
-    private void discardColdFolder(Path folder) {
-        try {
-            new LocalDisk(folder.resolve("..").normalize())
-                    .delete(folder.getFileName().toString());
-        } catch (IOException e) {
-            output.progress("If the earlier attempt has left %s, delete it; that failed with %s", folder, e);
-        }
-    }
-
-    private static boolean isUnusedRestore(NodeConfig config) throws IOException {
-        return config.definition().origin() != null
-                && !hasStarted(config.configDir())
-                && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()));
     }
 }

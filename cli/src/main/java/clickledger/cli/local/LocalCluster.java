@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine's loopback address, kept in one folder. */
 public final class LocalCluster {
+    /** Lies in the folder from a restore's first change there to its last. */
+    public static final String RESTORE_MARK = "restore.unfinished";
+
     private static final String HOST = "127.0.0.1";
     private static final String NODE_PREFIX = "node-";
     private static final Duration START_LIMIT = Duration.ofMinutes(3);
@@ -50,6 +53,10 @@ public final class LocalCluster {
         return Files.exists(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
     }
 
+    public static boolean isHalfRestored(Path directory) {
+        return Files.exists(directory.resolve(RESTORE_MARK));
+    }
+
     public static LocalCluster open(Path directory) throws IOException {
         if (!exists(directory)) {
             throw new ConfigException(directory + " holds no local cluster; create one with: clickledger local up");
@@ -70,7 +77,11 @@ public final class LocalCluster {
     /** The same, with the port that a node's peers dial given apart, so that a proxy can stand in between. */
     public static LocalCluster create(Path directory, int port, Shape shape, IntUnaryOperator dialledPort)
             throws IOException {
-        int nodes = shape.nodes;
+        requireVacant(directory);
+        return write(directory, port, plan(port, shape, dialledPort));
+    }
+
+    public static void requireVacant(Path directory) throws IOException {
         if (exists(directory)) {
             throw new ConfigException(directory + " holds a cluster already");
         }
@@ -78,6 +89,15 @@ public final class LocalCluster {
             throw new ConfigException(directory + " holds nodes' folders but no " + NewCluster.ADMIN_TOKEN_FILE
                     + "; put that back, or choose another folder");
         }
+    }
+
+    /** Checks the options and the ports, and writes nothing. */
+    public static NewCluster plan(int port, Shape shape) throws IOException {
+        return plan(port, shape, id -> LocalPorts.peerPort(port, id));
+    }
+
+    private static NewCluster plan(int port, Shape shape, IntUnaryOperator dialledPort) throws IOException {
+        int nodes = shape.nodes;
         if (nodes < 1 || port < 1 || LocalPorts.peerPort(port, nodes) > 0xFFFF) {
             throw new ConfigException("cannot place " + nodes + " nodes from port " + port);
         }
@@ -99,17 +119,22 @@ public final class LocalCluster {
             // Its nodes can't tell it from a cluster of separate machines.
             settings.put(Setting.PURPOSE.name(), "test");
         }
-        NewCluster founding = NewCluster.of(members, settings, shape.manualClock, !shape.tls);
+        return NewCluster.of(members, settings, shape.manualClock, !shape.tls);
+    }
+
+    /** Writes a cluster that was planned for that port into a vacant folder. */
+    public static LocalCluster write(Path directory, int port, NewCluster founding) throws IOException {
+        List<Member> members = founding.definition().founders();
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
             NodeConfig.create(
                     node.configDir(),
                     founding.definition(),
                     member.id(),
-                    defaults(port, member.id(), nodes),
+                    defaults(port, member.id(), members.size()),
                     founding.nodeSettings());
         }
-        if (shape.tls) {
+        if (!founding.definition().local()) {
             AdminFolder admin = AdminFolder.create(directory, founding);
             for (LocalNode node : new LocalCluster(directory).nodes()) {
                 admin.certify(node.configDir(), HOST);

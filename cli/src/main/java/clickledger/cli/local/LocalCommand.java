@@ -46,6 +46,10 @@ public final class LocalCommand {
                     Integer only,
             @Mixin CreationOptions creation)
             throws IOException {
+        if (LocalCluster.isHalfRestored(target.directory)) {
+            throw new ConfigException(target.directory + " holds a restore that has not finished, as its file "
+                    + LocalCluster.RESTORE_MARK + " shows; run restore again, or choose another folder");
+        }
         if (only != null) {
             LocalCluster.open(target.directory).node(only).start(Launch.PLAIN);
         } else if (LocalCluster.exists(target.directory)) {

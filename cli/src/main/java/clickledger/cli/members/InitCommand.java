@@ -99,7 +99,6 @@ public final class InitCommand implements Callable<Integer> {
         if (backup == null) {
             return fresh;
         }
-        Restore restore = Restore.of(new BackupFolder(backup), snapshot, creation.settings);
-        return new NewCluster(restore.define(fresh.definition()), fresh.adminToken(), fresh.settings());
+        return fresh.continuing(Restore.of(new BackupFolder(backup), snapshot, creation.settings));
     }
 }

@@ -2,6 +2,7 @@ package clickledger.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
@@ -32,6 +33,10 @@ public record NewCluster(ClusterDefinition definition, String adminToken, Settin
                 ClusterDefinition.create(settings, founders, manualClock, Secrets.sha256(token), local),
                 token,
                 settings);
+    }
+
+    public NewCluster continuing(Restore restore) throws IOException {
+        return new NewCluster(restore.define(definition), adminToken, settings);
     }
 
     /** What the operator has set for every node. */

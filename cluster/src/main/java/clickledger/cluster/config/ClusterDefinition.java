@@ -49,7 +49,7 @@ public record ClusterDefinition(
             @Since(2) @Nullable String sha256) {}
 
     private static final int FORMAT = 1;
-    private static final String FILE = "cluster.def";
+    static final String FILE = "cluster.def";
 
     public static ClusterDefinition read(Path directory) throws IOException {
         return Durable.read(directory.resolve(FILE), FORMAT, ClusterDefinition.class)

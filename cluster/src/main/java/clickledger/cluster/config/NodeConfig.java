@@ -21,6 +21,12 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     private static final long MAX_HEAP_BYTES = 4L << 30;
     public static final String SETTINGS_FILE = "node.properties";
 
+    /** Whether the folder has both files that {@link #read} needs. */
+    public static boolean isIn(Path configDir) {
+        return Files.exists(configDir.resolve(ClusterDefinition.FILE))
+                && Files.exists(configDir.resolve(SETTINGS_FILE));
+    }
+
     public static NodeConfig read(Path configDir) throws IOException {
         ClusterDefinition definition = ClusterDefinition.read(configDir);
         return new NodeConfig(configDir, definition, Settings.read(configDir.resolve(SETTINGS_FILE)));

@@ -59,6 +59,12 @@ public final class ColdLabel {
         return label;
     }
 
+    /** Whether a node has labelled this cold folder. It may have run from a copy of the configuration. */
+    public static boolean isIn(Path coldDir) {
+        String[] labels = coldDir.toFile().list((_, name) -> name.startsWith(PREFIX));
+        return labels != null && labels.length > 0;
+    }
+
     /** Whether there is anything to look at, though no file is due. The default folder is made only for its first file. */
     boolean isInUse(Path dataDir) throws IOException {
         Path setting = coldDir.resolve("../..").normalize();
