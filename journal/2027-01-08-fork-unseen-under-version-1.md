@@ -7,7 +7,7 @@
 **Fix.** The question is stored nowhere, so it may go to any node that speaks version 2. Under version 1, `ForkWatch` first asks the leader for its release.
 
 **What is left.** A leader that runs the earlier release can't be asked, so the replica waits until that node is upgraded or another leads. Version 1 rescues no revocation and no verdict of the last entry, and a replica that now rejoins gives those up.
-Before, it kept them and did not serve. This was not run against a node of 62b83da.
+Before, it kept them and did not serve. Runs against a node of 62b83da [came later](2027-01-08-fork-beside-the-earlier-release.md).
 
 **Runs.** Of those 30 schedules 28 now pass. One loses that last void, and one shows [another bug](2027-01-08-listing-of-a-lost-history.md).
 
