@@ -68,6 +68,7 @@ class VoidFilesTest {
         storeAt(NOW, 22, "copied");
         storeAt(NOW, 23, "overlap");
         storeAt(NOW, 24, "turned");
+        storeAt(NOW, 41, "numbered");
         storeAt(NOW, 25, "by-uuid");
         storeAt(NOW, 26, "by-hash");
         storeAt(NOW, 27, "by-name");
@@ -371,6 +372,20 @@ class VoidFilesTest {
         run("void", "--retract", file).succeeded();
 
         assertThat(clicksOf(24)).isOne();
+    }
+
+    @Test
+    void aRetractionFailsWhileTheVoidFromBeforeItsRowHadAnIdStands() throws IOException {
+        run("void", file("numbered.csv", "click_id", "numbered")).succeeded();
+        String file = file("numbered.csv", "click_id,verdict_id", "numbered,FRAUD-4711");
+        run("void", file).succeeded();
+
+        assertRetractionAdvises(file, "retract the row without its verdict_id");
+        assertThat(clicksOf(41)).isZero();
+
+        run("void", "--retract", file("numbered.csv", "click_id,verdict_id", "numbered,FRAUD-4711", "numbered,"))
+                .succeeded();
+        assertThat(clicksOf(41)).isOne();
     }
 
     private static void assertRetractionAdvises(String file, String option) {

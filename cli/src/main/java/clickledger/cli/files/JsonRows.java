@@ -96,8 +96,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             Cell value = switch (parser.nextToken()) {
                 case VALUE_NULL -> null;
-                case VALUE_STRING ->
-                    parser.getString().isEmpty() ? null : new Cell(parser.getString(), Cell.Form.STRING);
+                case VALUE_STRING -> new Cell(parser.getString(), Cell.Form.STRING);
                 case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Cell(parser.getString(), Cell.Form.PLAIN);
                 case START_OBJECT -> new Cell("an object", Cell.Form.OTHER);
                 case START_ARRAY -> new Cell("an array", Cell.Form.OTHER);
@@ -132,7 +131,8 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 return;
             }
             Cell cell = property.value;
-            if (cell != null) {
+            // Only a source can be empty, and rules tell that from none.
+            if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
                 boolean exact = listed && cell.form() == Cell.Form.STRING;
                 cells.put(field, exact ? new Cell(cell.text(), Cell.Form.EXACT) : cell);
             }

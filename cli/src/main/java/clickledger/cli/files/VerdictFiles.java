@@ -1,5 +1,7 @@
 package clickledger.cli.files;
 
+import static java.util.Objects.requireNonNullElse;
+
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ApiException;
@@ -38,12 +40,14 @@ public record VerdictFiles(
      * One row.
      *
      * @param ids the file's, if the row gives no id of its own
+     * @param formerIds the file's, if {@code --retract} withdraws the row by an id of its own
      * @param isListedDuplicate whether it is an attempt that a listing shows as not billed
      * @param retractionsAbove how many earlier rows retract its verdict
      */
     record Item(
             @JsonUnwrapped Verdict verdict,
             @JsonIgnore @Nullable VerdictIds ids,
+            @JsonIgnore @Nullable VerdictIds formerIds,
             @JsonIgnore boolean isListedDuplicate,
             @JsonIgnore int retractionsAbove) {}
 
@@ -75,6 +79,9 @@ public record VerdictFiles(
 
         /** Of the rows so far that {@code --retract} withdraws by an id of their own, if there are any. */
         private @Nullable CompletableFuture<?> retractedById;
+
+        /** Of the others that it withdraws. */
+        private @Nullable CompletableFuture<?> retractedByStem;
 
         /** Unknown in a dry run. */
         private @Nullable String author;
@@ -122,8 +129,7 @@ public record VerdictFiles(
             String id = row.optionalText("verdict_id");
             VerdictIds ofFile = null;
             if (id == null) {
-                ofFile = ids.computeIfAbsent(
-                        file, _ -> verdictId == null ? VerdictIds.ofFile(file, author) : VerdictIds.named(verdictId));
+                ofFile = idsOf(file);
                 id = ofFile.of(advertiserId, eventTime);
                 // A guess that finds no void must not be stored, or it would cancel the file's next void.
                 action = retracts ? Verdict.Action.RETRACT_IF_FOUND : action;
@@ -148,7 +154,17 @@ public record VerdictFiles(
                         .computeIfAbsent(List.of(ofFile.stem(), clickId), _ -> new ArrayList<>(1))
                         .add(verdict);
             }
-            return new Item(verdict, ofFile, isListedDuplicate(row), retractions.getOrDefault(List.of(id, clickId), 0));
+            return new Item(
+                    verdict,
+                    ofFile,
+                    ofFile == null && retract ? idsOf(file) : null,
+                    isListedDuplicate(row),
+                    retractions.getOrDefault(List.of(id, clickId), 0));
+        }
+
+        private VerdictIds idsOf(Path file) {
+            return ids.computeIfAbsent(
+                    file, _ -> verdictId == null ? VerdictIds.ofFile(file, author) : VerdictIds.named(verdictId));
         }
 
         @Override
@@ -161,6 +177,11 @@ public record VerdictFiles(
         public boolean isRepeat(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
             VerdictIds ofFile = item.ids();
+            VerdictIds former = item.formerIds();
+            if (former != null && retractedByStem != null) {
+                retractedByStem.join();
+                return failureIfVoidByStem(new FormerVoids(client, former, List.of()), verdict) == null;
+            }
             if (verdict.action() != Verdict.Action.VOID) {
                 if (retractedById == null || ofFile == null) {
                     return false;
@@ -199,6 +220,17 @@ public record VerdictFiles(
                 outcome = outcome.thenComposeAsync(
                         soFar -> retractFormer(new FormerVoids(client, ofFile, undone), verdict, soFar, lookUps),
                         lookUps);
+            }
+            VerdictIds former = item.formerIds();
+            if (former != null) {
+                outcome = outcome.thenApplyAsync(
+                        own -> weight(own) == FAILED
+                                ? own
+                                : requireNonNullElse(
+                                        failureIfVoidByStem(new FormerVoids(client, former, List.of()), verdict), own),
+                        lookUps);
+            } else if (retract) {
+                retractedByStem = retractedByStem == null ? outcome : CompletableFuture.allOf(retractedByStem, outcome);
             }
             if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
                 outcome = outcome.thenCompose(answered ->
@@ -295,6 +327,21 @@ public record VerdictFiles(
     private static Outcome failedIfUnlisted(FormerVoids former, Verdict row, Outcome soFar) {
         try {
             return weight(soFar) != FAILED && former.of(row).hasUnlisted() ? UNLISTED : soFar;
+        } catch (ApiException failure) {
+            return mayHaveAnother(failure);
+        }
+    }
+
+    /** The row may have had no id once, or the file may have been cut down to it. Only the user knows which. */
+    private static @Nullable Outcome failureIfVoidByStem(FormerVoids former, Verdict row) {
+        try {
+            return former.of(row).inEffect().isEmpty()
+                    ? null
+                    : new Outcome(
+                            Outcome.Status.REJECTED,
+                            STAYS_VOID,
+                            "the click stays void, since this file also voided it in a row with no verdict_id; to withdraw"
+                                    + " that too, retract the row without its verdict_id");
         } catch (ApiException failure) {
             return mayHaveAnother(failure);
         }

@@ -57,8 +57,10 @@ public final class ClicksCommand implements Callable<Integer> {
             } else {
                 print(List.of(COLUMNS));
                 clicks.map(click -> COLUMNS.stream()
-                                .map(column -> CsvGuard.guarded(
-                                        column, click.path(column).asString("")))
+                                .map(column -> click.hasNonNull(column)
+                                        ? CsvGuard.guarded(
+                                                column, click.get(column).asString())
+                                        : "")
                                 .toList())
                         .gather(Gatherers.windowFixed(ROWS_A_WRITE))
                         .forEach(this::print);

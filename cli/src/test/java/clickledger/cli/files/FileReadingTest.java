@@ -832,6 +832,21 @@ class FileReadingTest {
     }
 
     @Test
+    void anEmptySourceIsNotAMissingOne() throws IOException {
+        String json = """
+                {"click_id":"a","advertiser_id":1,"ad_id":1,"event_time":1799150403000,"cost_micros":1,"source":"","currency":""}
+                {"click_id":"b","advertiser_id":1,"ad_id":1,"event_time":1799150403000,"cost_micros":1,"source":null}
+                """;
+        String csv = HEADER + "a,1,1,1799150403000,1," + CsvGuard.guarded("source", "") + "\nb,1,1,1799150403000,1,\n";
+
+        assertThat(run("import", json, UTF_8)).as(err.toString()).isZero();
+        assertThat(run("import", csv, UTF_8)).as(err.toString()).isZero();
+
+        assertThat(printed("source")).containsExactly("", null, "", null);
+        assertThat(printed("currency")).containsOnlyNulls();
+    }
+
+    @Test
     void aListOfIdsIsEnoughForVoids() throws IOException {
         assertThat(run("void", "Click ID\n'-c1\n", UTF_8, "--reason", "farm")).isZero();
         assertThat(out).hasToString("""

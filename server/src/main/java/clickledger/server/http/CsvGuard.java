@@ -41,6 +41,6 @@ public final class CsvGuard {
                 || OUTER_SPACE.matcher(text).find()
                 || hasLineBreak(text)
                 || ColumnNames.namesClickId(text)
-                || (clickId ? Artifacts.inId(text) != null : Artifacts.isNull(text));
+                || (clickId ? Artifacts.inId(text) != null : text.isEmpty() || Artifacts.isNull(text));
     }
 }

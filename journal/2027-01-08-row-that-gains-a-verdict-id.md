@@ -1,0 +1,17 @@
+# `void --retract` exited with 0 though the row had voided the click before it had an id
+
+**Found by** the independent check of the clients, made by a model.
+
+**How it showed.** A list of ids was voided, given a `verdict_id` column, sent again, and retracted. The command reported success. The first void stood, and the day sealed without the click.
+
+**Cause.** For a row with an id of its own, the command never read the click's story.
+
+**Fix.** It does now. The row is bad if a void under the file's stem keeps the click void once all the file's rows are retracted.
+
+**What lost.** To withdraw that void too. A file may have been cut down to one of two rows for a click, and all of standard input shares a stem, so that could bill a click that was meant to stay void.
+
+**Cost.** One read for each such row, as for the others.
+
+**What stays.** An *earlier* void under a `--verdict-id` is taken for another file's, since nothing ties it to this one.
+
+**Test.** `VoidFilesTest.aRetractionFailsWhileTheVoidFromBeforeItsRowHadAnIdStands` failed without the fix. The check's script passes.
