@@ -321,3 +321,10 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A damaged footer stayed in the cache after the file's repair](2027-01-08-footer-outlived-its-repair.md)
 - [A rescued retraction was dropped if the clock leapt under it](2027-01-08-retraction-screened-twice.md)
 - [The scrubber copied a sound file again, and told of damage](2027-01-08-sound-file-copied-again.md)
+- [`void` read another click's id from `causes.csv`](2027-01-08-causes-csv-names-another-click.md)
+- [The console did not say that an old click was still void](2027-01-08-console-unlisted-void.md)
+- [`import` turned an empty source into none](2027-01-08-empty-source-imported-as-none.md)
+- [A fork beside a node of the earlier release stops the shards (open)](2027-01-08-fork-beside-the-earlier-release.md)
+- [`restore --dir` deleted folders that no restore had written](2027-01-08-restore-deletes-what-it-did-not-write.md)
+- [`void --retract` exited with 0 though the row had voided the click before it had an id](2027-01-08-row-that-gains-a-verdict-id.md)
+- [A shifted row passed under a header that ends in a separator](2027-01-08-shifted-row-under-a-padded-header.md)
