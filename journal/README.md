@@ -328,3 +328,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [`restore --dir` deleted folders that no restore had written](2027-01-08-restore-deletes-what-it-did-not-write.md)
 - [`void --retract` exited with 0 though the row had voided the click before it had an id](2027-01-08-row-that-gains-a-verdict-id.md)
 - [A shifted row passed under a header that ends in a separator](2027-01-08-shifted-row-under-a-padded-header.md)
+- [After a restore, an entry's id can name other figures](2027-01-08-entry-ids-after-a-restore.md)
