@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * does a bounded part of the work: ask again from {@code nextPosition} until that is {@code endPosition}. A filter that reaches further back is refused as {@code INVALID}.
  */
 public final class Search {
+    /** The most heap that one request takes with the longest texts: its rows, its answer and their encoded copies. */
+    public static final int STEP_BYTES = 32 << 20;
+
     private Search() {}
 
     /** Asks where the log ends. */
@@ -48,7 +51,7 @@ public final class Search {
     @Format("search.attempts")
     public record Attempts(List<StoredAttempt> attempts, long nextPosition) {}
 
-    /** Verdicts, duplicates too, in the order of the log; all, or those of one author. */
+    /** Verdicts, duplicates too, in the order of the log and without their reasons; all, or those of one author. */
     @Format("search.select-verdicts")
     public record SelectVerdicts(@Nullable String author, long fromPosition, long endPosition, int limit)
             implements Request<VerdictRows> {

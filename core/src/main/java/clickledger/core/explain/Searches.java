@@ -16,6 +16,7 @@ import clickledger.core.explain.Search.ClickSums;
 import clickledger.core.explain.Search.VerdictRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -33,8 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link Search} requests, off the loop. */
 public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
-    /** How many matching rows one request handles. So many costs can't overflow a sum. */
-    private static final int ROWS_A_STEP = 50_000;
+    /** How many matching rows one request handles, at up to 2 KiB each. So many costs can't overflow a sum. */
+    private static final int ROWS_A_STEP = Search.STEP_BYTES / (2 << 10);
+
+    /** A verdict is read with its two reasons, of up to 4 KiB each. */
+    private static final int VERDICTS_A_STEP = Search.STEP_BYTES / (9 << 10);
 
     /** Null if the request is not a search. */
     @Nullable
@@ -155,13 +159,27 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
     }
 
     private static VerdictRows verdicts(RowSearch rows, Search.SelectVerdicts select) {
-        Found<VerdictRow> found =
-                rows.verdicts(select.fromPosition(), select.endPosition(), Math.clamp(select.limit(), 1, ROWS_A_STEP));
+        Found<VerdictRow> found = rows.verdicts(
+                select.fromPosition(), select.endPosition(), Math.clamp(select.limit(), 1, VERDICTS_A_STEP));
         return new VerdictRows(
                 found.rows().stream()
                         .filter(row -> select.author() == null
                                 || select.author().equals(row.verdict().author()))
+                        .map(row -> new VerdictRow(row.position(), row.stampMs(), withoutReasons(row.verdict())))
                         .toList(),
                 found.nextPosition());
+    }
+
+    private static Verdict withoutReasons(Verdict given) {
+        return new Verdict(
+                given.verdictId(),
+                given.clickId(),
+                given.action(),
+                null,
+                given.eventTimeMs(),
+                given.author(),
+                given.advertiserId(),
+                null,
+                given.rulesVersion());
     }
 }

@@ -6,6 +6,7 @@ import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -27,22 +28,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * All click shards at once, for one piece of work.
  *
+ * @param turns shared by all such work; see {@link #turnsFor}
+ * @param caller whose turns its searches take
  * @param requireWanted throws once that work is no longer wanted, which ends a long scan
  * @param checkedPeriod if given, only a replica that has compared this period with the recount answers
  */
 record ClickLogs(
         ReplicaContext context,
+        FairQueue turns,
+        String caller,
         Runnable requireWanted,
         @Nullable Integer checkedPeriod) {
     private static final long TIMEOUT_MS = 10_000;
     private static final int VERDICTS_A_PAGE = 5000;
 
-    ClickLogs(ReplicaContext context, Runnable requireWanted) {
-        this(context, requireWanted, null);
+    ClickLogs(ReplicaContext context, FairQueue turns, String caller, Runnable requireWanted) {
+        this(context, turns, caller, requireWanted, null);
+    }
+
+    /**
+     * Keeps the searches in flight within an eighth of the heap, here and on a node that leads every shard. There are
+     * two at least, so that one slow search stops no other. The line needs no limit: a piece of work has one search a shard.
+     */
+    static FairQueue turnsFor(ReplicaContext context, long heapBytes) {
+        int atOnce = Math.clamp(heapBytes / 8 / Search.STEP_BYTES, 2, Integer.MAX_VALUE);
+        return new FairQueue(context.loop(), new FairQueue.Limits(atOnce, atOnce, Integer.MAX_VALUE, Long.MAX_VALUE));
     }
 
     ClickLogs afterCheckOf(int period) {
-        return new ClickLogs(context, requireWanted, period);
+        return new ClickLogs(context, turns, caller, requireWanted, period);
     }
 
     <R> CompletableFuture<List<R>> each(IntFunction<CompletableFuture<R>> step) {
@@ -60,6 +74,11 @@ record ClickLogs(
                     Refusal refusal = Refusal.of(failure);
                     throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());
                 });
+    }
+
+    /** Asks, in its turn, for something that reads rows. */
+    <R> CompletableFuture<R> search(int shard, Request<R> request) {
+        return turns.run(caller, () -> ask(shard, request));
     }
 
     CompletableFuture<List<Search.End>> ends() {
@@ -100,7 +119,7 @@ record ClickLogs(
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
-                at -> ask(shard, new Search.SelectBuckets(filter, at, end.get(shard)))
+                at -> search(shard, new Search.SelectBuckets(filter, at, end.get(shard)))
                         .thenApply(part -> {
                             Arrays.stream(part.buckets()).forEach(into);
                             return part.nextPosition();
@@ -132,7 +151,7 @@ record ClickLogs(
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
-                at -> ask(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard)))
+                at -> search(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard)))
                         .thenApply(part -> {
                             part.sums().forEach(into);
                             return part.nextPosition();
@@ -144,7 +163,7 @@ record ClickLogs(
         return walk(
                 from,
                 end,
-                at -> ask(shard, new Search.SelectVerdicts(author, at, end, VERDICTS_A_PAGE))
+                at -> search(shard, new Search.SelectVerdicts(author, at, end, VERDICTS_A_PAGE))
                         .thenApply(part -> {
                             part.verdicts().forEach(into);
                             return part.nextPosition();

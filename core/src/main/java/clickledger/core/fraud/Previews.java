@@ -3,6 +3,7 @@ package clickledger.core.fraud;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.fraud.RuleRequests.PeriodShare;
 import clickledger.core.fraud.RuleRequests.Touched;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.math.BigInteger;
@@ -21,11 +22,13 @@ final class Previews {
 
     private final ReplicaContext context;
     private final BurstRoom room;
+    private final FairQueue turns;
     private int running;
 
-    Previews(ReplicaContext context, BurstRoom room) {
+    Previews(ReplicaContext context, BurstRoom room, FairQueue turns) {
         this.context = context;
         this.room = room;
+        this.turns = turns;
     }
 
     CompletableFuture<Touched> of(RuleTerms terms) {
@@ -33,7 +36,7 @@ final class Previews {
             throw new Refusal(Refusal.Code.OVERLOADED, MAX_RUNNING + " previews are running already");
         }
         long deadlineMs = context.loop().elapsedMs() + TIME_MS;
-        ClickLogs logs = new ClickLogs(context, () -> {
+        ClickLogs logs = new ClickLogs(context, turns, "previews", () -> {
             if (context.loop().elapsedMs() > deadlineMs) {
                 throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
             }

@@ -61,6 +61,7 @@ final class Review {
     /** Null for a rule with no limit. */
     private @Nullable Set<BurstKey> offenders;
 
+    private int @Nullable [] buckets;
     private long clicks;
     private BigInteger costMicros = BigInteger.ZERO;
 
@@ -152,6 +153,7 @@ final class Review {
                                 clicksEnd)
                         .thenApply(found -> {
                             offenders = found.keySet();
+                            buckets = BurstCounter.bucketsOf(offenders);
                             return this;
                         });
     }
@@ -161,8 +163,7 @@ final class Review {
         if (clicksAt.get(shard) == end) {
             return completedFuture(new Part<>(List.of(), end));
         }
-        int[] buckets = offenders == null ? null : BurstCounter.bucketsOf(offenders);
-        return logs.ask(shard, new Search.SelectClicks(filter, buckets, clicksAt.get(shard), end, rowsAShard()))
+        return logs.search(shard, new Search.SelectClicks(filter, buckets, clicksAt.get(shard), end, rowsAShard()))
                 .thenApply(found -> new Part<>(
                         found.attempts().stream()
                                 .map(StoredAttempt::attempt)
@@ -176,7 +177,7 @@ final class Review {
         if (voidsAt.get(shard) == end) {
             return completedFuture(new Part<>(List.of(), end));
         }
-        return logs.ask(shard, new Search.SelectVerdicts(rule.author(), voidsAt.get(shard), end, rowsAShard()))
+        return logs.search(shard, new Search.SelectVerdicts(rule.author(), voidsAt.get(shard), end, rowsAShard()))
                 .thenCompose(found -> {
                     Map<ClickKey, VerdictRow> voids = new LinkedHashMap<>();
                     for (VerdictRow row : found.verdicts()) {
@@ -185,7 +186,7 @@ final class Review {
                             voids.put(new ClickKey(row.verdict().clickId(), timeMs), row);
                         }
                     }
-                    return logs.ask(shard, new Search.FindClicks(List.copyOf(voids.keySet())))
+                    return logs.search(shard, new Search.FindClicks(List.copyOf(voids.keySet())))
                             .thenApply(named -> {
                                 named.clicks().stream()
                                         .filter(this::isWanted)

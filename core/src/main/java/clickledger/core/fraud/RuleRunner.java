@@ -15,6 +15,7 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -71,17 +72,17 @@ final class RuleRunner {
     private List<Long> voidsEnd = List.of();
     private long loggedAtMs;
 
-    private RuleRunner(ReplicaContext context, RuleTable table, long id, BurstRoom room) {
+    private RuleRunner(ReplicaContext context, RuleTable table, long id, BurstRoom room, FairQueue turns) {
         seat = room.new Seat();
         this.loop = context.loop();
         this.table = table;
         this.id = id;
         term = new TermScope(loop);
-        logs = new ClickLogs(context, term::requireOpen);
+        logs = new ClickLogs(context, turns, "rule " + id, term::requireOpen);
     }
 
-    static RuleRunner start(ReplicaContext context, RuleTable table, long id, BurstRoom room) {
-        RuleRunner runner = new RuleRunner(context, table, id, room);
+    static RuleRunner start(ReplicaContext context, RuleTable table, long id, BurstRoom room, FairQueue turns) {
+        RuleRunner runner = new RuleRunner(context, table, id, room, turns);
         runner.term.execute(runner::run);
         return runner;
     }
@@ -344,7 +345,7 @@ final class RuleRunner {
         long from = withdrawnTo.get(shard);
         return from == voidsEnd.get(shard)
                 ? completedFuture(from)
-                : logs.ask(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
+                : logs.search(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
                         .thenCompose(found -> store(shard, retractions(found.verdicts()))
                                 .thenApply(_ -> withdrawnTo.set(shard, found.nextPosition())));
     }

@@ -12,6 +12,7 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
@@ -98,6 +99,7 @@ public final class RuleTable implements Concern {
     private final ControlContext control;
     private final ClusterClock clock;
     private final BurstRoom room;
+    private final FairQueue turns;
     private final Previews previews;
     private final List<Stored> rules = new ArrayList<>();
     private final AnsweredKeys answered = new AnsweredKeys();
@@ -109,7 +111,8 @@ public final class RuleTable implements Concern {
         this.control = control;
         this.clock = clock;
         room = new BurstRoom(heapBytes);
-        previews = new Previews(control.replica(), room);
+        turns = ClickLogs.turnsFor(control.replica(), heapBytes);
+        previews = new Previews(control.replica(), room, turns);
         if (saved != null) {
             Saved state = Wire.decode(saved, Saved.class);
             rules.addAll(state.rules());
@@ -360,7 +363,7 @@ public final class RuleTable implements Concern {
         if (!unfinished && runners.containsKey(rule.id())) {
             runners.remove(rule.id()).stop();
         } else if (unfinished && leading) {
-            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id, room));
+            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id, room, turns));
         }
     }
 

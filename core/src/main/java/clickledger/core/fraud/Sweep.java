@@ -147,7 +147,7 @@ final class Sweep {
         }
         int limit =
                 Math.min(MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().size()));
-        return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
+        return logs.search(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 
     private boolean isWanted(StoredAttempt click, long firstNewPosition) {

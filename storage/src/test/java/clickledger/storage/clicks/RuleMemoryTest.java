@@ -6,26 +6,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
+import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.testkit.LoneControl;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules with a limit on a leader whose heap has room for the buckets of two, and about 2,500 bursts. */
@@ -146,6 +153,74 @@ class RuleMemoryTest {
             assertThat(outcome(2).voidedClicks()).isEqualTo(over);
             assertThat(shard.netClicks()).isEqualTo(all.size() - over);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"512, 2", "4096, 16"})
+    void searchesInFlightFollowTheHeapAndNotTheShardsOrRules(long heapMib, int atOnce) {
+        ClusterSpec one = shard.spec();
+        ClusterSpec wide =
+                new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 20, 2, one.salting(), 42, 1000);
+        Queue<Runnable> inFlight = new ArrayDeque<>();
+        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), heapMib << 20)) {
+            @Override
+            public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
+                if (to.kind() != ShardId.Kind.CLICK) {
+                    return noPeer();
+                }
+                boolean readsRows = request instanceof Search.SelectBuckets
+                        || request instanceof Search.SumClicks
+                        || request instanceof Search.SelectClicks;
+                return CompletableFuture.supplyAsync(
+                        () -> shard.call(request), readsRows ? inFlight::add : Runnable::run);
+            }
+        };
+        bursts(1, 3, 2);
+        leader.ask(new RuleRequests.Create("limit", terms(1), "ann"));
+        leader.ask(new RuleRequests.Create("plain", new RuleTerms(terms(1).filter(), null, null, null), "ann"));
+        CompletableFuture<?> preview = leader.send(new RuleRequests.Preview(terms(1)));
+
+        int most = 0;
+        for (leader.loop().run(0); !inFlight.isEmpty(); leader.loop().run(0)) {
+            most = Math.max(most, inFlight.size());
+            inFlight.remove().run();
+        }
+
+        assertThat(most).isEqualTo(atOnce);
+        assertThat(preview).isCompleted();
+        for (long id = 1; id <= 2; id++) {
+            assertThat(leader.ask(new RuleRequests.GetRule(id)).outcome().voidedClicks())
+                    .isEqualTo(20 * 6);
+        }
+    }
+
+    @Test
+    void aStepOfTheLongestSourcesLeavesRoomForItsCopies() {
+        for (int first = 0; first < 30_000; first += 1000) {
+            shard.store(IntStream.range(first, first + 1000)
+                    .mapToObj(i -> new Attempt("c" + i, 1, 1 + i, START_MS, 5, "😀".repeat(128)))
+                    .toArray(Attempt[]::new));
+            shard.settle();
+        }
+        int[] buckets = IntStream.rangeClosed(1, 30_000)
+                .map(ad -> Search.Burst.of(new Attempt("c", 1, ad, START_MS, 5, "😀".repeat(128)))
+                        .bucket())
+                .sorted()
+                .toArray();
+
+        Search.ClickSums step = shard.call(new Search.SumClicks(terms(1).filter(), buckets, false, 0, 30_000));
+
+        assertThat(step.sums()).isNotEmpty().hasSize((int) step.nextPosition());
+        assertThat(Wire.encode(step).length).isLessThan(Search.STEP_BYTES / 3);
+    }
+
+    @Test
+    void aSearchOfVerdictsCarriesNoReasons() {
+        shard.store(new Verdict("v", "c", Verdict.Action.VOID, "r".repeat(1024), START_MS, "ann"));
+
+        assertThat(shard.call(new Search.SelectVerdicts("ann", 0, 1, 10)).verdicts())
+                .extracting(VerdictRow::verdict)
+                .containsExactly(new Verdict("v", "c", Verdict.Action.VOID, null, START_MS, "ann"));
     }
 
     private void bursts(long advertiserId, int bursts, int clicksEach) {
