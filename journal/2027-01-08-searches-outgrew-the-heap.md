@@ -23,7 +23,7 @@ ended, but nothing was voided in a minute. The copies of the requests' `buckets`
 **Not covered.** A search that outlasts its 10 s gives up its turn while its shard may still work on it. Listings of raw clicks take no such turns:
 they ask one shard at a time for 10,000 rows at most, two for a token on a shard. The node's query threads bound both, and its heap does not.
 
-**Rerun.** No node ended with 16 shards, with 12 shards and 1,200,000 clicks, or with Japanese sources on 3 and on 16 shards.
+**Rerun.** No node ended with 16 shards (twice), with 12 shards and 1,200,000 clicks, or with Japanese sources on 3 and on 16 shards.
 
 **Cost.** One rule that voids 900,000 clicks in 100,000 bursts, on three nodes of 4g with 3 shards. The six cores were shared with other clusters and builds,
 so the figures are rough. Heaps under 768m, or more than 16 shards, also search fewer shards at once than before; that was not timed.
@@ -32,6 +32,8 @@ so the figures are rough. Heaps under 768m, or more than 16 shards, also search 
 |---|---|---|
 | The rule | 45, 98, 46 | 73, 58 |
 | Its preview, the best of three | 4.7, 5.7, 9.1 | 11.3, 6.4 |
+| The rule, with both builds started together under the same load | 49 | 47 |
+| Its preview in that pair | 6.2 | 5.6 |
 
 **Tests.** In `RuleMemoryTest`, each seen to fail before: `searchesInFlightFollowTheHeapAndNotTheShardsOrRules` (60 at once, for 2 or 16),
 `aStepOfTheLongestSourcesLeavesRoomForItsCopies` and `aSearchOfVerdictsCarriesNoReasons`.
