@@ -24,3 +24,40 @@ first two runs of 62b83da, so no difference can be read from these. Saturation, 
 |---|---|---|
 | p99, ms | 283, 88, 36 | 45, 29, 69 |
 | CPU, µs | 4.82, 4.65, 4.07 | 4.71, 4.01, 4.47 |
+
+## For release 0.3.0
+
+Every run below was exact. [The manual's table](../docs/benchmarks.md#release-030) is of a38a3a5f against 62b83da.
+
+885922f9 against 62b83da, on other traffic:
+
+| options | | 62b83da | 885922f9 |
+|---|---|---|---|
+| 250,000/s, `--reads 5000 --huge-advertiser 0.2` | CPU, µs | 15.2, 17.0, 14.2 | 16.3, 18.3, 16.5 |
+| | p99, ms | 18, 20, 18 | 19, 19, 19 |
+| 250,000/s, `--verdict-rate 50000` | CPU, µs | 13.9, 13.8, 13.9 | 16.4, 15.6, 16.6 |
+| | p99, ms | 26, 36, 26 | 30, 28, 28 |
+| 1 million/s, `--ids long` | CPU, µs | 7.2, 6.7, 6.0 | 7.1, 6.7, 6.5 |
+| | p99, ms | 160, 191, 89 | 80, 70, 162 |
+| 1 million/s, `--tls --late 0.5 --retries 0.3` | CPU, µs | 5.9, 6.0, 5.4 | 6.8, 6.5, 6.3 |
+| | p99, ms | 29, 30, 27 | 31, 29, 30 |
+
+The fixes of the router and of hung work, by themselves:
+
+| offered | | 885922f9 | 18c1455e |
+|---|---|---|---|
+| 1.5 million/s | p99, ms | 43, 30, 463 | 36, 39, 36 |
+| | CPU, µs | 4.9, 4.2, 5.3 | 4.1, 4.4, 4.0 |
+| 3.6 million/s | Confirmed, million/s | 2.17, 2.16, 2.07 | 2.39, 2.29, 2.50 |
+
+d48bceb2 was timed on a crowded host, which kept the cores waiting for 17, 287 and 196 s in the old build's runs, and for 620, 303 and 166 s in the new one's. So these show exactness, and little of speed.
+
+| offered | | 62b83da | d48bceb2 |
+|---|---|---|---|
+| 1.5 million/s | p99, ms | 28, 155, 96 | 11,395 (fell behind), 66, 52 |
+| | CPU, µs | 3.8, 4.9, 5.8 | 6.6, 4.9, 4.8 |
+| 3.6 million/s | Confirmed, million/s | 2.63, 0.80, 1.03 | 0.86, 1.05, 0.77 |
+| 250,000/s and a kill | Longest gap, ms | 473, 450, 456 | 479, 421, 449 |
+| | CPU, µs | 16.0, 18.8, 19.2 | 19.8, 20.1, 21.4 |
+| 250,000/s and a seal | p99, ms | 48, 239, 33 | 734, 62, 95 |
+| | CPU, µs | 23.3, 24.0, 24.6 | 30.5, 29.3, 33.2 |
