@@ -76,8 +76,8 @@ loosened tests (T), and limits that were added after a failing run (D). *Open* m
 | T8 | A scenario was dropped | fixed | ClockTest.allClocksLeapAndTheStampsStayTrue records a history with all clocks 25 h ahead, on a cluster that is not local, under every rule. |
 | T9 | Changes that followed failures | not a bug | By reading the four commits: the wait makes the old disk really old; the counts come from the archive's rows while the 303 clicks and their cost stay fixed; the 5 s are for a heartbeat; the damage is the test's own flip. The failover bound's later start was not re-examined. |
 | T10 | Tests skipped by the environment | fixed | .ci/run ends with .ci/list-skipped, which names each skipped test and why. It does not fail the build. |
-| T11 | Never under real faults | open | Partly done: six recorded runs had rules, tokens, top ads, hours, days, up to six days and seven nodes under real faults, outside CI. Backups, zones and torn blocks remain. [sick-node-runs](2027-01-07-sick-node-runs.md) |
-| T12 | Long runs of older code | open | Of 20,000 new schedules of consensus 2 failed, and that is fixed. Then 16,500 more and 4,600 of the whole system passed, on commits before the last changes. See [checkpoint-lacks-a-file](2027-01-07-checkpoint-lacks-a-file.md). |
+| T11 | Never under real faults | fixed in part | Recorded runs had rules, tokens, top ads, hours, days, backups, up to six days and seven nodes under real faults, outside CI. Zones and torn blocks remain. [sick-node-runs](2027-01-07-sick-node-runs.md), [checks-of-the-release](2027-01-08-checks-of-the-release.md) |
+| T12 | Long runs of older code | fixed in part | 100,080 new schedules of consensus passed after the last change to it. The whole system had only a few thousand. See [checks-of-the-release](2027-01-08-checks-of-the-release.md). |
 | T13 | Mutants of `verify` | fixed in part | 16 new cases for checks that could be taken out unnoticed; exactly those failed with the checks removed by hand. A second PIT run gave 23 of about 400 mutants in 18 min and was stopped, so there is still no whole score. The 0.2.0 story and the two log bugs: no time. untested-refusals-of-verify |
 | T14 | Times are not asserted | speed or feature | Tests assert no speed, by rule; failover times are asserted in simulated time. Measured: 8,678 writes under faults all ended within 4.8 s. The full-size runs need machines. |
 | D1 | A day may never seal | fixed in part | As W1. The manual's exception for a replica that serves alone is gone. |

@@ -27,7 +27,13 @@ first two runs of 62b83da, so no difference can be read from these. Saturation, 
 
 ## For release 0.3.0
 
-Every run below was exact. [The manual's table](../docs/benchmarks.md#release-030) is of a38a3a5f against 62b83da.
+Every run below was exact. [The manual's table](../docs/benchmarks.md#release-030) is against 62b83da: of e6fa8e59 on a quiet host, and of a38a3a5f at 250,000 a second. The rest of a38a3a5f's series, in which the host disturbed three runs:
+
+| offered | | 62b83da | a38a3a5f |
+|---|---|---|---|
+| 1.5 million/s | p99, ms | 28, 33, 301 | 26, 45, 40 |
+| | CPU, µs | 4.3, 3.5, 5.5 | 4.0, 4.7, 4.7 |
+| 3.6 million/s | Confirmed, million/s | 2.06, 3.42, 1.91 | 2.40, 2.37, 1.91 |
 
 885922f9 against 62b83da, on other traffic:
 

@@ -8,6 +8,8 @@
 
 **Fix.** It does now. The row is bad if a void under the file's stem keeps the click void once all the file's rows are retracted.
 
+**Wrong guess.** I first asked only for the token's own voids that were in effect. A second check showed the same silence for a void that still waited, and for another token's from that path. `alsoIfThatVoidStillWaitsOrIsAnotherTokens` failed until both counted.
+
 **What lost.** To withdraw that void too. A file may have been cut down to one of two rows for a click, and all of standard input shares a stem, so that could bill a click that was meant to stay void.
 
 **Cost.** One read for each such row, as for the others.

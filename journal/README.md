@@ -329,3 +329,9 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [`void --retract` exited with 0 though the row had voided the click before it had an id](2027-01-08-row-that-gains-a-verdict-id.md)
 - [A shifted row passed under a header that ends in a separator](2027-01-08-shifted-row-under-a-padded-header.md)
 - [After a restore, an entry's id can name other figures](2027-01-08-entry-ids-after-a-restore.md)
+- [The checks of release 0.3.0](2027-01-08-checks-of-the-release.md)
+- [A rule whose searches hung held up the other rules](2027-01-08-one-rule-takes-every-turn.md)
+- [`restore --dir` replaces an earlier restore before it has checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
+- [The searches of rules outgrew the heap](2027-01-08-searches-outgrew-the-heap.md)
+- [A shifted row passed once a spreadsheet had padded all rows to its width](2027-01-08-shifted-row-padded-like-the-rest.md)
+- [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)

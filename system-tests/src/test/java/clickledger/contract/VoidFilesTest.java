@@ -69,6 +69,7 @@ class VoidFilesTest {
         storeAt(NOW, 23, "overlap");
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 41, "numbered");
+        storeAt(NOW, 42, "numbered-later");
         storeAt(NOW, 25, "by-uuid");
         storeAt(NOW, 26, "by-hash");
         storeAt(NOW, 27, "by-name");
@@ -386,6 +387,20 @@ class VoidFilesTest {
         run("void", "--retract", file("numbered.csv", "click_id,verdict_id", "numbered,FRAUD-4711", "numbered,"))
                 .succeeded();
         assertThat(clicksOf(41)).isOne();
+    }
+
+    @Test
+    void alsoIfThatVoidStillWaitsOrIsAnotherTokens() throws IOException {
+        run("void", file("waiting.csv", "click_id", "numbered-early"));
+        run("void", file("inherited.csv", "click_id", "numbered-later"), newToken("leaver"))
+                .succeeded();
+
+        for (String file : List.of(
+                file("waiting.csv", "click_id,verdict_id", "numbered-early,FRAUD-4711"),
+                file("inherited.csv", "click_id,verdict_id", "numbered-later,FRAUD-4711"))) {
+            run("void", file);
+            assertRetractionAdvises(file, "retract the row without its verdict_id");
+        }
     }
 
     private static void assertRetractionAdvises(String file, String option) {

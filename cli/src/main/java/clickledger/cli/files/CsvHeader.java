@@ -56,11 +56,16 @@ record CsvHeader(long line, List<String> names, Map<String, Integer> columns, in
      */
     boolean allowsPadding(WantedFields fields) {
         String last = fields.named(names.getLast());
-        return last != null
-                && (fields.required.contains(last)
-                        || names.subList(clickIdColumn() == 0 ? 1 : 0, width() - 1).stream()
-                                .map(fields::named)
-                                .allMatch(field -> field != null && NEVER_TEXT.contains(field)));
+        return last != null && (fields.required.contains(last) || !hasTextBeforeLast(fields));
+    }
+
+    /** Whether a column before the last named one can hold text, a leading id aside. */
+    boolean hasTextBeforeLast(WantedFields fields) {
+        return names.stream()
+                .limit(namedWidth - 1L)
+                .skip(clickIdColumn() == 0 ? 1 : 0)
+                .map(fields::named)
+                .anyMatch(field -> field == null || !NEVER_TEXT.contains(field));
     }
 
     /** Files that were joined each bring their byte order mark. */

@@ -268,6 +268,7 @@ final class CsvRows implements RowSource {
                             + " read; double the quotes within a value, or if it does have several lines,"
                             + " begin it with an apostrophe (')");
         } else if (isTooLong(values)) {
+            padding.noteSpill(line);
             listener.badRow(
                     line,
                     "it has more values than the header has columns; name each column, and quote any value with a "
@@ -280,11 +281,12 @@ final class CsvRows implements RowSource {
                     cells.put(field, cell);
                 }
             });
-            handByWidth(values.size(), cells, listener);
+            handByWidth(values, cells, listener);
         }
     }
 
-    private void handByWidth(int width, Map<String, Cell> cells, HeldRows rows) {
+    private void handByWidth(List<String> values, Map<String, Cell> cells, HeldRows rows) {
+        int width = values.size();
         if (width < header.namedWidth()) {
             rows.row(
                     line,
@@ -302,11 +304,14 @@ final class CsvRows implements RowSource {
             // No row can be shorter, or there is no column to shift into.
             rows.stopLookingAhead();
             rows.row(at, cells, null);
+        } else if (cannotHaveShifted(values)) {
+            rows.row(at, cells, null);
         } else {
+            boolean fillsLast = !isEmpty(values.get(header.namedWidth() - 1));
             if (ofItsFile.isOpen()) {
                 rows.lookAhead();
             }
-            rows.paddedRow(at, cells, () -> ofItsFile.judge(at, width, separator));
+            rows.paddedRow(at, cells, () -> ofItsFile.judge(at, width, fillsLast, separator));
         }
     }
 
@@ -334,6 +339,15 @@ final class CsvRows implements RowSource {
         }
         return values.size() > header.width()
                 && (!header.allowsPadding(fields) || (separator == ',' && hasSplitNumber(values)));
+    }
+
+    /** With no text before it, only a number or an action can have moved into an empty last column. */
+    private boolean cannotHaveShifted(List<String> values) {
+        int last = header.namedWidth() - 1;
+        String field = fields.named(header.names().get(last));
+        return !header.hasTextBeforeLast(fields)
+                && ((field != null && fields.required.contains(field))
+                        || !DATA.matcher(values.get(last)).matches());
     }
 
     private static boolean hasSplitNumber(List<String> values) {

@@ -3,7 +3,7 @@ package clickledger.cli.files;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The empty values that end the rows below one header. A program pads all its rows alike, so a row that is longer than
+ * The empty values that end the rows below one header. Most programs pad all rows alike, so a row that is longer than
  * another may have a separator within a value.
  */
 final class Padding {
@@ -12,6 +12,13 @@ final class Padding {
 
     /** The first padded row that was read as one of that width, or 0. */
     private long firstReadLine;
+
+    private long spillLine;
+
+    /** Takes a row that is too long. A spreadsheet may have padded the file for its sake, and so hidden others like it. */
+    void noteSpill(long line) {
+        spillLine = line;
+    }
 
     /** Takes each row that has all named columns. Gives its problem if it shows too late that others were too long. */
     @Nullable
@@ -36,10 +43,13 @@ final class Padding {
 
     /** A padded row's problem, by the rows measured so far. With none it counts as read. */
     @Nullable
-    String judge(long line, int width, char separator) {
+    String judge(long line, int width, boolean fillsLastColumn, char separator) {
         if (width > leastWidth) {
             return "it has more values than the row on line " + lineOfLeast + "; end all rows alike, and"
                     + " quote any value with a " + separator;
+        }
+        if (spillLine != 0 && fillsLastColumn) {
+            return "it may be shifted like the row on line " + spillLine + "; quote any value with a " + separator;
         }
         firstReadLine = isOpen() ? line : firstReadLine;
         return null;

@@ -335,7 +335,7 @@ public record VerdictFiles(
     /** The row may have had no id once, or the file may have been cut down to it. Only the user knows which. */
     private static @Nullable Outcome failureIfVoidByStem(FormerVoids former, Verdict row) {
         try {
-            return former.of(row).inEffect().isEmpty()
+            return !former.hasVoidFromPath(row)
                     ? null
                     : new Outcome(
                             Outcome.Status.REJECTED,

@@ -47,8 +47,10 @@ public final class LocalCommand {
             @Mixin CreationOptions creation)
             throws IOException {
         if (LocalCluster.isHalfRestored(target.directory)) {
-            throw new ConfigException(target.directory + " holds a restore that has not finished, as its file "
-                    + LocalCluster.RESTORE_MARK + " shows; run restore again, or choose another folder");
+            throw new ConfigException(
+                    target.directory + " holds a restore that has not finished, as its file "
+                            + LocalCluster.RESTORE_MARK
+                            + " shows; run restore again, or choose another folder, or delete that file if the nodes have served since");
         }
         if (only != null) {
             LocalCluster.open(target.directory).node(only).start(Launch.PLAIN);

@@ -390,6 +390,38 @@ class FileReadingTest {
         assertThat(err.toString()).contains("rows.txt:2: ", "rows.txt:4: ", "quote any");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            import ! advertiser_id,ad_id,event_time,cost_micros        ! 17,4211,2027-01-05T12:00:03Z,250000
+            import ! advertiser_id,ad_id,event_time,cost_micros,source ! 17,4211,2027-01-05T12:00:03Z,250000,pub
+            void   ! reason                                            ! click farm
+            """)
+    void rowsThatCannotHaveShiftedMayBePaddedUnevenly(String command, String columns, String values)
+            throws IOException {
+        String rows = "click_id," + columns + ",,\na," + values + ",,\nb," + values + "\nc," + values + ",\n";
+
+        assertThat(run(command, rows, UTF_8)).as(err.toString()).isZero();
+
+        assertThat(printed("click_id")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aRowThatSpillsIntoThePaddingPutsItsLookAlikesInDoubt() throws IOException {
+        assertNoneIsBilledOf("a,1,1,1799150403000,Sale, 2027,250000,\nb,1,1,1799150403000,Sale, 2027,250000,pub\n");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the costs of shifted rows")
+    void aShiftedRowIsRefusedThoughNoOtherBetraysIt() throws IOException {
+        assertNoneIsBilledOf("a,1,1,1799150403000,Sale, 2027,250000,\n");
+    }
+
+    private void assertNoneIsBilledOf(String rows) throws IOException {
+        run("import", "click_id,advertiser_id,ad_id,event_time,campaign,cost_micros,source,\n" + rows, UTF_8);
+        assertThat(out.toString()).as("the costs of shifted rows").isEmpty();
+        assertThat(err.toString()).contains("rows.txt:2: ", "quote any");
+    }
+
     @Test
     void eachOfJoinedFilesHasItsOwnPaddingAndRowsKeepTheirOrder() throws IOException {
         StringBuilder rows = new StringBuilder();

@@ -48,11 +48,12 @@ record ClickLogs(
 
     /**
      * Keeps the searches in flight within an eighth of the heap, here and on a node that leads every shard. There are
-     * two at least, so that one slow search stops no other. The line needs no limit: a piece of work has one search a shard.
+     * two at least, and no caller gets all, so that one whose searches hang stops no other. The line needs no limit: a piece of work has one search a shard.
      */
     static FairQueue turnsFor(ReplicaContext context, long heapBytes) {
         int atOnce = Math.clamp(heapBytes / 8 / Search.STEP_BYTES, 2, Integer.MAX_VALUE);
-        return new FairQueue(context.loop(), new FairQueue.Limits(atOnce, atOnce, Integer.MAX_VALUE, Long.MAX_VALUE));
+        return new FairQueue(
+                context.loop(), new FairQueue.Limits(atOnce, atOnce - 1, Integer.MAX_VALUE, Long.MAX_VALUE));
     }
 
     ClickLogs afterCheckOf(int period) {

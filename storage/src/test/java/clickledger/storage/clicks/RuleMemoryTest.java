@@ -155,6 +155,32 @@ class RuleMemoryTest {
         }
     }
 
+    @Test
+    void aRuleWhoseSearchesHangLeavesATurnForOthers() {
+        ClusterSpec one = shard.spec();
+        ClusterSpec wide =
+                new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 4, 2, one.salting(), 42, 1000);
+        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), 512L << 20)) {
+            @Override
+            public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
+                if (to.kind() != ShardId.Kind.CLICK) {
+                    return noPeer();
+                }
+                return request instanceof Search.SelectClicks
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(shard.call(request));
+            }
+        };
+        bursts(1, 3, 2);
+        leader.ask(new RuleRequests.Create("hangs", new RuleTerms(terms(1).filter(), null, null, null), "ann"));
+        leader.loop().run(100);
+
+        CompletableFuture<?> preview = leader.send(new RuleRequests.Preview(terms(1)));
+        leader.loop().run(100);
+
+        assertThat(preview).isCompleted();
+    }
+
     @ParameterizedTest
     @CsvSource({"512, 2", "4096, 16"})
     void searchesInFlightFollowTheHeapAndNotTheShardsOrRules(long heapMib, int atOnce) {

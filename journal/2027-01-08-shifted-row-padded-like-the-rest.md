@@ -1,0 +1,13 @@
+# A shifted row passed once a spreadsheet had padded all rows to its width
+
+**Found by** the independent check of the fixes for files, made by a model.
+
+**How it showed.** Two of ten rows had the unquoted campaign `Sale, 2027`, and all lines were padded to their width. The one with a source was refused. The one with none was billed 2,027 micros for 250,000, and a mended file changed nothing.
+
+**Cause.** That row had its neighbours' width, and ended in an empty value.
+
+**Fix.** Once a row is too long, the padded rows that are still held or come later are refused too, if they fill the last column and could have shifted. The file has to be mended and sent again anyway.
+
+**What stays.** If no row betrays it, the file is byte for byte a sound one with the campaign `Sale`, the cost 2027 and the source `250000`. To refuse all padded rows with a text would refuse what spreadsheets save.
+
+**Tests.** `FileReadingTest.aRowThatSpillsIntoThePaddingPutsItsLookAlikesInDoubt` failed without the fix, and the check's script passes. `aShiftedRowIsRefusedThoughNoOtherBetraysIt` is the known issue.
