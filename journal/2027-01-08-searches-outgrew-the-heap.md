@@ -26,7 +26,7 @@ they ask one shard at a time for 10,000 rows at most, two for a token on a shard
 **Rerun.** No node ended with 16 shards (twice), with 12 shards and 1,200,000 clicks, or with Japanese sources on 3 and on 16 shards.
 
 **Cost.** One rule that voids 900,000 clicks in 100,000 bursts, on three nodes of 4g with 3 shards. The six cores were shared with other clusters and builds,
-so the figures are rough. Heaps under 768m, or more than 16 shards, also search fewer shards at once than before; that was not timed.
+so the figures are rough. Heaps under 768m, or more than 16 shards, also search fewer shards at once than before. At 512m and 16 shards, retracting 32 rules at once took over two minutes, against 35 s, and ended exact.
 
 | seconds | before | after |
 |---|---|---|
