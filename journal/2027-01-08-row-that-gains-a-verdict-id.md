@@ -8,12 +8,12 @@
 
 **Fix.** It does now. The row is bad if a void under the file's stem keeps the click void once all the file's rows are retracted.
 
-**Wrong guess.** I first asked only for the token's own voids that were in effect. A second check showed the same silence for a void that still waited, and for another token's from that path. `alsoIfThatVoidStillWaitsOrIsAnotherTokens` failed until both counted.
+**Wrong guess.** I first asked only for the token's own voids that were in effect. A second check showed the same silence for a void that still waited, and for another token's from that path. `alsoIfThatVoidStillWaitsOrIsAnotherTokens` failed until both counted. Then I counted every void that had ever waited, and a third check got "stays void" for a billed click (`butNotIfThatVoidHasMissedTheClick`).
 
 **What lost.** To withdraw that void too. A file may have been cut down to one of two rows for a click, and all of standard input shares a stem, so that could bill a click that was meant to stay void.
 
 **Cost.** One read for each such row, as for the others.
 
-**What stays.** An *earlier* void under a `--verdict-id` is taken for another file's, since nothing ties it to this one.
+**What stays.** An *earlier* void under a `--verdict-id`, or under a `verdict_id` that was edited since, is taken for another file's, since nothing ties it to this one.
 
 **Test.** `VoidFilesTest.aRetractionFailsWhileTheVoidFromBeforeItsRowHadAnIdStands` failed without the fix. The check's script passes.

@@ -38,6 +38,7 @@ class VoidFilesTest {
         cluster = new ManualCluster(folder.resolve("cluster"), FIRST, Map.of());
         storeAt(FIRST, 1, "reused");
         storeAt(FIRST, 3, "old");
+        storeAt(FIRST, 43, "numbered-old");
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");
@@ -401,6 +402,17 @@ class VoidFilesTest {
             run("void", file);
             assertRetractionAdvises(file, "retract the row without its verdict_id");
         }
+    }
+
+    @Test
+    void butNotIfThatVoidHasMissedTheClick() throws IOException {
+        run("void", file("missed.csv", "click_id", "numbered-old"));
+        String file = file("missed.csv", "click_id,event_time,verdict_id", "numbered-old," + FIRST + ",FRAUD-4711");
+        run("void", file).succeeded();
+
+        run("void", "--retract", file).succeeded();
+
+        assertThat(clicksOf(43)).isOne();
     }
 
     private static void assertRetractionAdvises(String file, String option) {

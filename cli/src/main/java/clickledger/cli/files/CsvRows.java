@@ -268,7 +268,9 @@ final class CsvRows implements RowSource {
                             + " read; double the quotes within a value, or if it does have several lines,"
                             + " begin it with an apostrophe (')");
         } else if (isTooLong(values)) {
-            padding.noteSpill(line);
+            if (spills(values)) {
+                padding.noteSpill(line, values.size());
+            }
             listener.badRow(
                     line,
                     "it has more values than the header has columns; name each column, and quote any value with a "
@@ -334,18 +336,26 @@ final class CsvRows implements RowSource {
      * name is how a spreadsheet saves a shifted row. What passes here must still fit the file's {@link Padding}.
      */
     private boolean isTooLong(List<String> values) {
-        if (!values.stream().skip(header.namedWidth()).allMatch(CsvRows::isEmpty)) {
+        if (spills(values)) {
             return true;
         }
         return values.size() > header.width()
                 && (!header.allowsPadding(fields) || (separator == ',' && hasSplitNumber(values)));
     }
 
-    /** With no text before it, only a number or an action can have moved into an empty last column. */
+    private boolean spills(List<String> values) {
+        return !values.stream().skip(header.namedWidth()).allMatch(CsvRows::isEmpty);
+    }
+
+    /**
+     * With no text before it, only a number or an action can have moved into an empty last column. Right after the id
+     * half of that can, so such a row must be padded like its header.
+     */
     private boolean cannotHaveShifted(List<String> values) {
         int last = header.namedWidth() - 1;
         String field = fields.named(header.names().get(last));
         return !header.hasTextBeforeLast(fields)
+                && (last > 1 || values.size() == header.width())
                 && ((field != null && fields.required.contains(field))
                         || !DATA.matcher(values.get(last)).matches());
     }

@@ -87,14 +87,14 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
                 hasUnlistedVoid(story));
     }
 
-    /** Whether a void under the stem of the file's path, and of any token, stands or waits. It blocks. */
+    /** Whether a void under the stem of the file's path, and of any token, stands or waits for the click. It blocks. */
     boolean hasVoidFromPath(Verdict row) {
         JsonNode named = storyAtAnyAge(row.clickId(), row.eventTime());
         JsonNode story = storyOfClickOf(row, named);
         Set<String> retracted = retractedIn(named);
         return voidsFromPath(story, row).stream()
                 .anyMatch(verdict -> mayKeepVoid(story, verdict, retracted)
-                        || (hasWaited(verdict) && !retracted.contains(idOf(verdict))));
+                        || (timeOf(story) == null && hasWaited(verdict) && !retracted.contains(idOf(verdict))));
     }
 
     /** A retraction that came too late for its void is stored too, and withdraws nothing. */

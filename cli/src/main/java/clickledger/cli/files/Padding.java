@@ -14,10 +14,14 @@ final class Padding {
     private long firstReadLine;
 
     private long spillLine;
+    private int spillWidth = Integer.MAX_VALUE;
 
-    /** Takes a row that is too long. A spreadsheet may have padded the file for its sake, and so hidden others like it. */
-    void noteSpill(long line) {
-        spillLine = line;
+    /** Takes a row with a value past the last name. A spreadsheet may have padded the file for its sake, and so hidden others like it. */
+    void noteSpill(long line, int width) {
+        if (width < spillWidth) {
+            spillLine = line;
+            spillWidth = width;
+        }
     }
 
     /** Takes each row that has all named columns. Gives its problem if it shows too late that others were too long. */
@@ -48,7 +52,7 @@ final class Padding {
             return "it has more values than the row on line " + lineOfLeast + "; end all rows alike, and"
                     + " quote any value with a " + separator;
         }
-        if (spillLine != 0 && fillsLastColumn) {
+        if (width >= spillWidth && fillsLastColumn) {
             return "it may be shifted like the row on line " + spillLine + "; quote any value with a " + separator;
         }
         firstReadLine = isOpen() ? line : firstReadLine;

@@ -392,17 +392,36 @@ class FileReadingTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
-            import ! advertiser_id,ad_id,event_time,cost_micros        ! 17,4211,2027-01-05T12:00:03Z,250000
-            import ! advertiser_id,ad_id,event_time,cost_micros,source ! 17,4211,2027-01-05T12:00:03Z,250000,pub
-            void   ! reason                                            ! click farm
+            import ! advertiser_id,ad_id,event_time,cost_micros        ! 17,4211,2027-01-05T12:00:03Z,250000     ! ,
+            import ! advertiser_id,ad_id,event_time,cost_micros,source ! 17,4211,2027-01-05T12:00:03Z,250000,pub ! ,
+            void   ! reason                                            ! click farm                              ! ,,
             """)
-    void rowsThatCannotHaveShiftedMayBePaddedUnevenly(String command, String columns, String values)
+    void rowsThatCannotHaveShiftedMayBePaddedUnevenly(String command, String columns, String values, String end)
             throws IOException {
-        String rows = "click_id," + columns + ",,\na," + values + ",,\nb," + values + "\nc," + values + ",\n";
+        String rows = "click_id," + columns + ",,\na," + values + ",,\nb," + values + "\nc," + values + end;
 
         assertThat(run(command, rows, UTF_8)).as(err.toString()).isZero();
 
         assertThat(printed("click_id")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void halfAnIdIsNoReason() throws IOException {
+        assertThat(run("void", "click_id,reason\na,b,\nc,bot\n", UTF_8)).isOne();
+        assertThat(printed("click_id")).containsExactly("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            cost_micros,source           ! 250000,10.0.0.1, ! 17,421,1799150403000,250000,10.0.0.1,
+            campaign,cost_micros,source, ! Sale,250000,pub, ! 1,1,1799150403000,Sale, 2027,250000,pub,
+            """)
+    void aLongRowThatThePaddingCannotHideSparesTheOthers(String columns, String sound, String longer)
+            throws IOException {
+        String rows = "click_id,advertiser_id,ad_id,event_time," + columns + "\na,1,1,1799150403000," + sound + "\nb,"
+                + longer;
+        assertThat(run("import", rows, UTF_8)).isOne();
+        assertThat(printed("click_id")).containsExactly("a");
     }
 
     @Test
