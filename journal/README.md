@@ -335,3 +335,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [The searches of rules outgrew the heap](2027-01-08-searches-outgrew-the-heap.md)
 - [A shifted row passed once a spreadsheet had padded all rows to its width](2027-01-08-shifted-row-padded-like-the-rest.md)
 - [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)
+- [A test assumed a revision's number](2027-01-08-test-assumed-a-revision-number.md)

@@ -4,6 +4,7 @@ import static clickledger.console.History.with;
 import static clickledger.console.TangledHistory.NOON;
 import static clickledger.console.TangledHistory.voidAt;
 import static clickledger.contract.Api.click;
+import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
@@ -573,14 +576,23 @@ class ConsoleTruthTest {
         browser.sees("In the field “To”, type another time: a clock change skips this one.");
     }
 
-    @Test
-    void changesThatCancelOnAnInvoiceLeadToTheirClicks() {
+    /** The two clicks were published together or apart, so only the ledger knows the numbers of their changes. */
+    @ParameterizedTest
+    @CsvSource({"fraud, y void", "reinstated, x reinstate"})
+    void changesThatCancelOnAnInvoiceLeadToTheirClicks(String reason, String cause) {
+        List<JsonNode> entries =
+                cluster.node(1).list("/v1/advertisers/35/ledger?period=2027-11-08", "entries", 100).stream()
+                        .filter(entry -> row(entry, "reason").equals(reason))
+                        .toList();
+        assertThat(entries).hasSize(1);
+
         browser.open("/advertisers/35/invoices/2027-11-08");
         browser.seesInCard("Lines", "2 2027-11-08");
         assertThat(browser.textOfCard("Lines")).doesNotContain("2027-11-07");
         browser.seesInCard("Changes to earlier days", "reinstated +1 +0.50", "fraud −1 −0.50");
-        browser.click("Revision 3");
+        browser.click("Revision " + row(entries.getFirst(), "revision"));
         browser.seesInCard("Partial counts", "adds up to the revision");
+        browser.seesInCard("Clicks and verdicts", cause);
     }
 
     /** It takes the clock past what the other tests read. */
