@@ -24,8 +24,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -239,16 +241,8 @@ class BackupAndRestoreTest {
 
     @Test
     void aDamagedBackupIsRefusedByNameAndTheRestoreCanBeRepeated(@TempDir Path out) throws IOException {
-        Path file;
-        try (Stream<Path> files = Files.walk(backups)) {
-            file = files.filter(each -> each.toString().contains("attempts-click-0-0000000000"))
-                    .findAny()
-                    .orElseThrow();
-        }
-        byte[] sound = Files.readAllBytes(file);
-        byte[] damaged = sound.clone();
-        damaged[damaged.length / 2] ^= 1;
-        Files.write(file, damaged);
+        Path file = backedUp("attempts-click-0-0000000000");
+        byte[] sound = damage(file);
         try {
             Command restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
 
@@ -285,6 +279,61 @@ class BackupAndRestoreTest {
         Files.delete(used);
 
         restoreInto(out, port).succeeded();
+    }
+
+    @Test
+    void aDamagedBackupLeavesAnEarlierRestoreWhole(@TempDir Path out) throws IOException {
+        int port = Ports.free();
+        restoreInto(out, port).succeeded();
+
+        // A checkpoint lists the first, which names the second.
+        for (String name : List.of("manifest-" + SEALED_DAY, "attempts-click-0-0000000000")) {
+            assertDamageChangesNothing(out, name, backups, "--dir", out, "--port", port);
+            assertDamageChangesNothing(out, name, backups, "--config", out.resolve("node-1/config"));
+        }
+    }
+
+    private static void assertDamageChangesNothing(Path out, String name, Object... arguments) throws IOException {
+        Map<Path, Integer> restored = hashesOfFiles(out);
+        Path file = backedUp(name);
+        byte[] sound = damage(file);
+        try {
+            Command restore = clickledger("restore --nodes 1 --from", arguments);
+            assertThat(restore.exitCode()).isOne();
+            assertThat(restore.err()).contains(file + " is damaged");
+        } finally {
+            Files.write(file, sound);
+        }
+
+        assertThat(hashesOfFiles(out)).as("the earlier restore").isEqualTo(restored);
+        clickledger("restore --nodes 1 --from", arguments).succeeded();
+    }
+
+    private static Path backedUp(String name) throws IOException {
+        try (Stream<Path> files = Files.walk(backups)) {
+            return files.filter(each -> each.toString().contains(name))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    /** Returns what the file held. */
+    private static byte[] damage(Path file) throws IOException {
+        byte[] sound = Files.readAllBytes(file);
+        byte[] damaged = sound.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(file, damaged);
+        return sound;
+    }
+
+    private static Map<Path, Integer> hashesOfFiles(Path directory) throws IOException {
+        Map<Path, Integer> hashes = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                hashes.put(directory.relativize(file), Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return hashes;
     }
 
     @Test

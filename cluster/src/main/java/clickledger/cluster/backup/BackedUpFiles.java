@@ -54,12 +54,16 @@ record BackedUpFiles(Disk disk, ShardId shard) {
     boolean has(FileRef file, boolean readThrough) {
         try {
             if (readThrough) {
-                read(file, OutputStream.nullOutputStream());
+                check(file);
             }
             return disk.sizeBytes(path(file)) == file.sizeBytes();
         } catch (IOException | UncheckedIOException | DamagedFileException _) {
             return false;
         }
+    }
+
+    void check(FileRef file) throws IOException {
+        read(file, OutputStream.nullOutputStream());
     }
 
     /** The file appears only if the source gives exactly its bytes. */

@@ -113,6 +113,19 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         return fresh.continuing(snapshot.spec(), name, folder.sha256(name));
     }
 
+    /** Reads these shards' files through, and throws if one is damaged. A restore that this one replaces may be their only sound copy. */
+    public void check(List<ShardId> shards) throws IOException {
+        for (ShardId shard : shards) {
+            BackedUpFiles backedUp = folder.files(shard);
+            for (FileRef listed : snapshot.of(shard).files()) {
+                backedUp.check(listed);
+                for (FileRef named : backedUp.namedBy(listed)) {
+                    backedUp.check(named);
+                }
+            }
+        }
+    }
+
     /**
      * Copies and checks the files of the node's shards. It can be run again until the node has started.
      *
@@ -142,6 +155,9 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
     }
 
     private void seed(Seeding seeding, long diskId, Placing placing) throws IOException {
+        if (seeding.replacesRestore(diskId)) {
+            check(seeding.shards());
+        }
         seeding.begin(diskId);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);

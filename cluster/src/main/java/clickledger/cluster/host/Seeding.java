@@ -21,6 +21,11 @@ public record Seeding(NodeConfig config, Disk data) {
         this(config, new LocalDisk(config.dataDir()));
     }
 
+    /** Whether {@link #begin} would delete checkpoints of an earlier restore. */
+    public boolean replacesRestore(long diskId) throws IOException {
+        return DiskLabel.holdsRestore(config, data, diskId);
+    }
+
     /** Refuses a folder that a node has used, and marks it as this node's. See {@link DiskLabel#assignForRestore}. */
     public void begin(long diskId) throws IOException {
         DiskLabel.assignForRestore(config, data, diskId);

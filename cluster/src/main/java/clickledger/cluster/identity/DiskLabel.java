@@ -65,9 +65,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
      *     other nodes let no other found
      */
     public static void assignForRestore(NodeConfig config, Disk data, long diskId) throws IOException {
-        if (read(data)
-                .filter(label -> label.isFromRestore() || (label.blank && label.diskId == diskId))
-                .isEmpty()) {
+        if (!awaitsFounding(data, diskId)) {
             if (isUsed(config, data)) {
                 throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
             }
@@ -78,6 +76,18 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
             data.delete(shard + "/checkpoint");
         }
         new DiskLabel(config.spec().clusterId(), config.nodeId(), diskId, true).write(data);
+    }
+
+    /** Whether {@link #assignForRestore} would delete checkpoints of an earlier restore. */
+    public static boolean holdsRestore(NodeConfig config, Disk data, long diskId) throws IOException {
+        return config.spec().allShards().stream().anyMatch(shard -> data.exists(shard + "/checkpoint"))
+                && (awaitsFounding(data, diskId) || !isUsed(config, data));
+    }
+
+    private static boolean awaitsFounding(Disk data, long diskId) throws IOException {
+        return read(data)
+                .filter(label -> label.isFromRestore() || (label.blank && label.diskId == diskId))
+                .isPresent();
     }
 
     /** Whether a node has ever started on the folder. */
