@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -133,6 +134,51 @@ class RuleCommandsTest {
         for (String id : List.of("rule-900", "rule-900-a19-1799150400000", "my-rule-900-1799150400000")) {
             cluster.store("/v1/verdicts", List.of(Api.verdict(id, "suspect", "void")));
         }
+    }
+
+    @Test
+    void aFileWhoseStemIsARulesWithdrawsOnlyItsOwnVoids() throws IOException {
+        cluster.store("/v1/clicks", List.of(Api.click("ruled", 20, 7, NOW, 1000)));
+        Command created = clickledger(
+                "void --advertiser 20 --apply --json " + RANGE,
+                "--dir",
+                cluster.local().directory());
+        String stem = "rule-"
+                + created.succeeded().lastLineAsJson().required("rule_id").asString();
+        ManualCluster.eventually().until(() -> isVoid("ruled"));
+
+        for (String rows : List.of("click_id\nruled", "click_id,event_time\nruled," + NOW)) {
+            Command retracted = send("void --retract --verdict-id " + stem, rows);
+            assertThat(isVoid("ruled")).as("void after retracting %s", rows).isTrue();
+            assertThat(retracted.exitCode()).isOne();
+            assertThat(retracted.err()).contains(":2: no void");
+        }
+        String own = "click_id,advertiser_id,event_time\nruled,20," + NOW;
+        send("void --verdict-id " + stem, own).succeeded();
+        send("void --retract --verdict-id " + stem, own).succeeded();
+        assertThat(isVoid("ruled")).isTrue();
+
+        send(
+                        "void --retract",
+                        "click_id,verdict_id\nruled," + stem + "-"
+                                + Instant.parse(NOW).toEpochMilli())
+                .succeeded();
+        assertThat(isVoid("ruled"))
+                .as("void after a row has named the rule's void")
+                .isFalse();
+    }
+
+    private static Command send(String command, String rows) throws IOException {
+        Path file = Files.writeString(folder.resolve("ruled.csv"), rows + "\n");
+        return clickledger(command, file, "--dir", cluster.local().directory());
+    }
+
+    private static boolean isVoid(String clickId) {
+        return ManualCluster.eventually()
+                .until(() -> cluster.node(1).get("/v1/clicks?click_id=" + clickId), story -> story.status() == 200)
+                .json()
+                .required("void")
+                .asBoolean();
     }
 
     @Test

@@ -152,7 +152,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
                 wasRetracted |= !isVoid(verdict);
             } else if (isVoid(verdict)
                     && !verdict.required("status").asString().equals("duplicate")
-                    && !authorOf(verdict).startsWith(RULE_AUTHOR)
+                    && !isOfARule(verdict)
                     && (wasRetracted || (senders.contains(authorOf(verdict)) && !isFromAPath(verdict)))
                     && fitsAdvertiser(row, verdict)
                     && (row.eventTime() == null || isOnClickOf(story, verdict))) {
@@ -182,6 +182,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
             return List.of();
         }
         return givenVoids(story)
+                .filter(verdict -> !isOfARule(verdict))
                 .filter(verdict -> hasIdFrom(ids, verdict) || hasIdFrom(ids.under(authorOf(verdict)), verdict))
                 .filter(verdict -> fitsAdvertiser(row, verdict))
                 .filter(verdict -> isOnClickOf(story, verdict))
@@ -359,6 +360,10 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
 
     private static boolean isVoid(JsonNode verdict) {
         return verdict.required("action").asString().equals("void");
+    }
+
+    private static boolean isOfARule(JsonNode verdict) {
+        return authorOf(verdict).startsWith(RULE_AUTHOR);
     }
 
     private static String authorOf(JsonNode verdict) {

@@ -8,6 +8,7 @@ import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.server.http.Values;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -53,6 +54,7 @@ public record VerdictFiles(
 
     private static final String STAYS_VOID = "stays_void";
     private static final Outcome UNLISTED = tooOld("a void that may be this file's");
+    private static final Outcome NO_VOID = new Outcome(Outcome.Status.REJECTED, "no_void", null);
     private static final int FAILED = 3;
     private static final int LOOK_UPS_AT_ONCE = 16;
 
@@ -208,7 +210,9 @@ public record VerdictFiles(
         @Override
         public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
-            CompletableFuture<Outcome> outcome = submitAnew(client, verdict);
+            CompletableFuture<Outcome> outcome = mayHitARulesVoid(verdict)
+                    ? CompletableFuture.completedFuture(NO_VOID)
+                    : submitAnew(client, verdict);
             if (!retract && verdict.action() != Verdict.Action.VOID) {
                 retractions.merge(keyOf(verdict), 1, Integer::sum);
             }
@@ -254,6 +258,11 @@ public record VerdictFiles(
                     throw new BadRow("action " + Values.quote(String.valueOf(action)) + " is neither void nor retract");
             };
         }
+    }
+
+    /** Whether the stem has given a retraction the id of a rule's void. Only the click's story tells whose that void is. */
+    private static boolean mayHitARulesVoid(Verdict verdict) {
+        return verdict.action() == Verdict.Action.RETRACT_IF_FOUND && RuleVerdictIds.isOne(verdict.verdictId());
     }
 
     private static List<String> keyOf(Verdict verdict) {
@@ -447,6 +456,13 @@ public record VerdictFiles(
                     code,
                     "verdict " + verdict.verdictId()
                             + " was retracted, which is for good; to void the click again, give a new --verdict-id or verdict_id");
+        }
+        if ("no_void".equals(code) && mayHitARulesVoid(verdict)) {
+            return new Outcome(
+                    Outcome.Status.REJECTED,
+                    code,
+                    "no void of a file has the verdict id " + verdict.verdictId()
+                            + "; to withdraw a rule's, give that id as the row's verdict_id, or see clickledger rules retract");
         }
         if ("no_void".equals(code)) {
             return new Outcome(
