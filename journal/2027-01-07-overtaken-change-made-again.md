@@ -16,5 +16,6 @@ A change with no version is sent only within 4 s of its arrival, and while the c
 **Cost.** One more read for each command. A client that closes its sending side before the answer must name the version.
 
 **What remains.** A request with no version that is held up on its way, on a connection that stays open, is the same bytes as a new request. No node can tell them apart.
+`LateRosterChangeTest.aChangeWithNoVersionThatIsHeldUpOnItsWayUndoesNothing` is expected to fail. To require the version would end it, and break the last release's commands.
 
 **Test.** In `LateRosterChangeTest`, `aChangeThatWasOvertakenIsNotMadeOnceItsClientHasClosed`, `aChangeThatWasOvertakenIsNotMadeAfterALongPause` and `aRequestThatNamesItsVersionCanBeRepeatedButUndoesNothing`, all seen failing.

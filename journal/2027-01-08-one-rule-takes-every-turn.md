@@ -8,4 +8,4 @@
 
 **Fix.** A caller has one turn fewer than there are. So with a heap under 768m a rule searches one shard at a time. Two rules that both hang can still delay the others.
 
-**Test.** `RuleMemoryTest.aRuleWhoseSearchesHangLeavesATurnForOthers` failed without the fix. The check's script passes.
+**Test.** `RuleMemoryTest.aRuleWhoseSearchesHangLeavesATurnForOthers` failed without the fix. The check's script passes. `soDoTwoSuchRules` is expected to fail.

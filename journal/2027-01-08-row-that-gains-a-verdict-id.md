@@ -15,5 +15,7 @@
 **Cost.** One read for each such row, as for the others.
 
 **What stays.** An *earlier* void under a `--verdict-id`, or under a `verdict_id` that was edited since, is taken for another file's, since nothing ties it to this one.
+An edited row and two files with ids of their own send the very same verdicts. To fail on any earlier void of the token would fail the second case too, for as long as the other file's void is meant to stand.
+A fix has to store the file's path with the verdict, which is a new format. In `VoidFilesTest`, `aRetractionDoesNotPassOverWhatTheFileGaveUnderAnEarlierStem` and `norWhatTheRowGaveUnderAnEarlierId` are expected to fail.
 
 **Test.** `VoidFilesTest.aRetractionFailsWhileTheVoidFromBeforeItsRowHadAnIdStands` failed without the fix. The check's script passes.

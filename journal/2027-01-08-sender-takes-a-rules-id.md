@@ -12,4 +12,6 @@
 
 **Cost.** Such a retraction waits for a read barrier. A repeat of a sender's earlier void with such an id is `invalid`, not `duplicate`, though the void stands. Keys that were taken earlier, or through a node of the last release, stay taken for their 62 days.
 
-**Test.** `RuleCommandsTest.aSenderCannotTakeTheVerdictIdOfARule` and `VerdictRequestsTest.aRulesVoidIsRetractedOnlyOnceItIsThere` failed without the fix. In the check's script the three files are now refused, and each rule voids its 20 clicks. The script still exits with 1: it expects the refused file's voids to stand, and its last step, `--verdict-id rule-3 --retract`, names rule 3's own voids and withdraws them.
+**Test.** `RuleCommandsTest.aSenderCannotTakeTheVerdictIdOfARule` and `VerdictRequestsTest.aRulesVoidIsRetractedOnlyOnceItIsThere` failed without the fix. In the check's script the three files are now refused, and each rule voids its 20 clicks. The script still exits with 1: it expects the refused file's voids to stand, and its last step, `--verdict-id rule-3 --retract`, named rule 3's own voids and withdrew them, which [was fixed later](2027-01-08-stem-withdraws-a-rules-voids.md).
+
+`RuleLifeTest.aRuleVoidsAClickThoughASenderOnceTookAndRetractedItsVerdictId` shows a key that was taken earlier, and is expected to fail.

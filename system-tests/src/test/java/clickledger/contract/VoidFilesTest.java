@@ -71,6 +71,8 @@ class VoidFilesTest {
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 41, "numbered");
         storeAt(NOW, 42, "numbered-later");
+        storeAt(NOW, 44, "renamed");
+        storeAt(NOW, 45, "renumbered");
         storeAt(NOW, 25, "by-uuid");
         storeAt(NOW, 26, "by-hash");
         storeAt(NOW, 27, "by-name");
@@ -413,6 +415,35 @@ class VoidFilesTest {
         run("void", "--retract", file).succeeded();
 
         assertThat(clicksOf(43)).isOne();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the retraction succeeds, and the click stays void")
+    void aRetractionDoesNotPassOverWhatTheFileGaveUnderAnEarlierStem() throws IOException {
+        String file = file("renamed.csv", "click_id", "renamed");
+        run("void", "--verdict-id=first-look", file).succeeded();
+
+        assertNoSilentVoidIsLeft(file, 44);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the retraction succeeds, and the click stays void")
+    void norWhatTheRowGaveUnderAnEarlierId() throws IOException {
+        run("void", file("renumbered.csv", "click_id,verdict_id", "renumbered,FRAUD-1"))
+                .succeeded();
+
+        assertNoSilentVoidIsLeft(file("renumbered.csv", "click_id,verdict_id", "renumbered,FRAUD-2"), 45);
+    }
+
+    private static void assertNoSilentVoidIsLeft(String file, long advertiser) {
+        run("void", file).succeeded();
+        assertThat(clicksOf(advertiser)).isZero();
+
+        Command retracted = run("void", "--retract", file);
+
+        assertThat(retracted.exitCode() == 0 && clicksOf(advertiser) == 0)
+                .as("the retraction succeeds, and the click stays void")
+                .isFalse();
     }
 
     private static void assertRetractionAdvises(String file, String option) {

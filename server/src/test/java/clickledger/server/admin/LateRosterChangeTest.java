@@ -27,6 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway has sent may reach the control shard once more, at any later time. */
 class LateRosterChangeTest {
+    private static final String DRAIN = "{\"duty\": \"drained\"}";
+    private static final String DRAIN_HEADERS = "POST /v1/nodes/5/duty HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer "
+            + FakeCluster.ADMIN + "\r\nContent-Type: application/json\r\nContent-Length: " + DRAIN.length() + "\r\n";
+
     private final FakeCluster cluster = new FakeCluster();
     private volatile Roster roster = founded(2);
     private volatile Runnable afterRead = () -> {};
@@ -90,14 +94,9 @@ class LateRosterChangeTest {
         cluster.on(
                 RosterChange.Read.class,
                 (_, _) -> cluster.asked(RosterChange.Read.class).size() == 1 ? paused : roster);
-        String body = "{\"duty\": \"drained\"}";
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), cluster.client().port())) {
-            socket.getOutputStream()
-                    .write(("POST /v1/nodes/5/duty HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + FakeCluster.ADMIN
-                                    + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length()
-                                    + "\r\n\r\n" + body)
-                            .getBytes(UTF_8));
+            socket.getOutputStream().write((DRAIN_HEADERS + "\r\n" + DRAIN).getBytes(UTF_8));
             // To the node this is a close, and the test can still see when the node has answered.
             socket.shutdownOutput();
             await().until(() -> !cluster.asked(RosterChange.Read.class).isEmpty());
@@ -126,6 +125,25 @@ class LateRosterChangeTest {
                         .status())
                 .isEqualTo(503);
         assertThat(roster.seat(5).duty()).isEqualTo(Roster.Duty.ACTIVE);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the duty after the held-up change")
+    void aChangeWithNoVersionThatIsHeldUpOnItsWayUndoesNothing() throws IOException {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), cluster.client().port())) {
+            socket.getOutputStream().write((DRAIN_HEADERS + "Connection: close\r\n\r\n").getBytes(UTF_8));
+            setDuty("drained");
+            setDuty("active");
+
+            socket.getOutputStream().write(DRAIN.getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 ");
+        }
+        assertThat(roster.seat(5).duty())
+                .as("the duty after the held-up change")
+                .isEqualTo(Roster.Duty.ACTIVE);
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ import clickledger.core.mending.AfterCheck;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
@@ -523,6 +524,25 @@ class RuleLifeTest {
 
         assertThat(late.id()).as("the rule that a late try gives").isOne();
         assertThat(shard.netClicks()).isEqualTo(3);
+    }
+
+    /** Only a gateway of this release refuses such a void. */
+    @Test
+    @KnownIssue(failsWith = "the clicks that are billed in spite of the rule")
+    void aRuleVoidsAClickThoughASenderOnceTookAndRetractedItsVerdictId() {
+        click(1, START_MS, 2);
+        String id = RuleVerdictIds.of(1, START_MS);
+        shard.store(Samples.voidOf(id, "c0", START_MS));
+        assertThat(shard.netClicks()).isOne();
+        shard.store(Samples.retractionOf(id, "c0"));
+        assertThat(shard.netClicks()).isEqualTo(2);
+
+        assertThat(create(of(1)).id()).isOne();
+
+        assertThat(shard.netClicks()).as("the other click is void").isLessThan(2);
+        assertThat(shard.netClicks())
+                .as("the clicks that are billed in spite of the rule")
+                .isZero();
     }
 
     @Test

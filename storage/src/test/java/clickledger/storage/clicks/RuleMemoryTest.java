@@ -20,6 +20,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -157,6 +158,18 @@ class RuleMemoryTest {
 
     @Test
     void aRuleWhoseSearchesHangLeavesATurnForOthers() {
+        assertThat(previewBesideHungRules(1)).isCompleted();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the preview has had its turn")
+    void soDoTwoSuchRules() {
+        assertThat(previewBesideHungRules(2).isDone())
+                .as("the preview has had its turn")
+                .isTrue();
+    }
+
+    private CompletableFuture<?> previewBesideHungRules(int rules) {
         ClusterSpec one = shard.spec();
         ClusterSpec wide =
                 new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 4, 2, one.salting(), 42, 1000);
@@ -172,13 +185,15 @@ class RuleMemoryTest {
             }
         };
         bursts(1, 3, 2);
-        leader.ask(new RuleRequests.Create("hangs", new RuleTerms(terms(1).filter(), null, null, null), "ann"));
+        for (int rule = 1; rule <= rules; rule++) {
+            leader.ask(new RuleRequests.Create(
+                    "hangs" + rule, new RuleTerms(terms(rule).filter(), null, null, null), "ann"));
+        }
         leader.loop().run(100);
 
         CompletableFuture<?> preview = leader.send(new RuleRequests.Preview(terms(1)));
         leader.loop().run(100);
-
-        assertThat(preview).isCompleted();
+        return preview;
     }
 
     @ParameterizedTest
