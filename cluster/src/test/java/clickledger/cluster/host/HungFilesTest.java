@@ -27,6 +27,8 @@ class HungFilesTest {
             cluster.add(NumberList.NUMBERS_PER_FILE, 0);
             Node sick = cluster.leader();
             Node sound = cluster.others(sick).getFirst();
+            // It opens its file first: nodes in one process share a cache, in which a hung open holds a lock.
+            await().ignoreExceptions().until(() -> sound.read(false).all().size() == NumberList.NUMBERS_PER_FILE);
             cluster.others(sick).getLast().stop();
             try (var _ = hangReads(sick)) {
                 assertThat(sound.router
