@@ -14,6 +14,7 @@ import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.HeldPorts;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -28,7 +29,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -61,19 +61,19 @@ final class TestCluster implements AutoCloseable {
     private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
     private final List<Member> members = new ArrayList<>();
     private final AtomicLong numbers = new AtomicLong();
+    private final HeldPorts heldPorts = new HeldPorts();
     private final ClusterDefinition definition;
 
     TestCluster(Path root, int size, int replicas) throws IOException {
-        List<ServerSocket> ports = new ArrayList<>();
+        List<Integer> ports = new ArrayList<>();
         for (int id = 1; id <= size; id++) {
-            ports.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            members.add(new Member(id, "127.0.0.1:" + ports.getLast().getLocalPort(), "", ""));
+            ports.add(heldPorts.take());
+            members.add(new Member(id, "127.0.0.1:" + ports.getLast(), "", ""));
         }
         Settings settings = new Settings(Map.of("shards", "1", "replicas", "" + replicas), Setting.OF_CLUSTER);
         definition = ClusterDefinition.create(settings, members, null, new byte[32], false);
         for (int id = 1; id <= size; id++) {
-            nodes.add(new Node(id, root.resolve("node" + id), ports.get(id - 1).getLocalPort()));
-            ports.get(id - 1).close();
+            nodes.add(new Node(id, root.resolve("node" + id), ports.get(id - 1)));
         }
     }
 
@@ -169,6 +169,7 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         nodes.parallelStream().forEach(Node::stop);
+        heldPorts.close();
     }
 
     static void copyFolder(Path from, Path to) throws IOException {

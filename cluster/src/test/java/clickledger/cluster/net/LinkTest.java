@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,9 @@ class LinkTest {
     private final CompletableFuture<Done> noted = new CompletableFuture<>();
     private ServerSocket proxy;
 
+    @AutoClose
+    private final HeldPorts ports = new HeldPorts();
+
     /** So many of the first connections pass nothing more. */
     private volatile int silent;
 
@@ -52,10 +56,7 @@ class LinkTest {
 
     @BeforeEach
     void start() throws IOException {
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, LOOPBACK)) {
-            port = free.getLocalPort();
-        }
+        int port = ports.take();
         callee.listen(new InetSocketAddress(LOOPBACK, port));
         callee.serve(Note.class, (_, note) -> {
             if (note.text().equals("last")) {

@@ -19,7 +19,6 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -29,12 +28,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
     private static final ShardId SHARD = ShardId.click(0);
     private static final long PATIENT_MS = 30_000;
+
+    @AutoClose
+    private final HeldPorts ports = new HeldPorts();
 
     private final List<Member> members = new ArrayList<>();
     private final List<TestNode> nodes = new ArrayList<>();
@@ -55,10 +58,9 @@ class RouterTest {
     void start() throws IOException {
         List<InetSocketAddress> addresses = new ArrayList<>();
         for (int id = 1; id <= 3; id++) {
-            try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                addresses.add((InetSocketAddress) free.getLocalSocketAddress());
-                members.add(new Member(id, "127.0.0.1:" + free.getLocalPort(), "", ""));
-            }
+            int port = ports.take();
+            addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            members.add(new Member(id, "127.0.0.1:" + port, "", ""));
         }
         for (int id = 1; id <= 3; id++) {
             nodes.add(new TestNode(id));
