@@ -103,7 +103,7 @@ final class Browser implements AutoCloseable {
 
     /** Follows the link or presses the button with exactly these words. */
     void click(String words) {
-        act(By.xpath("(//a|//button|//option)[normalize-space()='" + words + "']"), WebElement::click);
+        act(By.xpath("(//a|//button|//option)[normalize-space()='" + words + "']"), this::hit);
     }
 
     void type(String field, String text) {
@@ -174,6 +174,28 @@ final class Browser implements AutoCloseable {
 
     private void act(By locator, Consumer<WebElement> action) {
         soon().untilAsserted(() -> action.accept(driver.findElement(locator)));
+    }
+
+    /**
+     * The driver aims and then presses, and reports no miss if a part that has just loaded moves the element in between. So a miss is kept
+     * from the page, and fails here.
+     */
+    private void hit(WebElement element) {
+        script("""
+                const target = arguments[0].closest('select') ?? arguments[0];
+                removeEventListener('click', window.judgePress, true);
+                window.isMissed = true;
+                window.judgePress = (event) => {
+                    window.isMissed = !target.contains(event.target);
+                    if (!window.isMissed) return;
+                    event.preventDefault();
+                    event.stopPropagation();
+                };
+                addEventListener('click', window.judgePress, {capture: true, once: true})""", element);
+        element.click();
+        assertThat(script("return window.isMissed"))
+                .as("whether the press missed")
+                .isEqualTo(false);
     }
 
     private static File onPath(String program) {
