@@ -63,6 +63,8 @@ final class History {
         assertThat(cluster.node(1).post("/v1/clicks", tooOld).status()).isEqualTo(422);
         cluster.publish();
         cluster.setClock(Instant.parse("2027-01-04T17:10:00Z"));
+        // Or what follows may be published under the earlier watermark, at which a test looks back.
+        cluster.publish();
         cluster.store("/v1/clicks", List.of(click("a5", ACME, 1, "2027-01-04T17:00:05Z", 100_000)));
         cluster.store("/v1/verdicts", List.of(verdict("v1", "a3", "void"), verdict("lonely", "never", "void")));
         cluster.publish();
