@@ -30,9 +30,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A folder of immutable files, of which a bounded number are open at a time in the whole process. */
 public final class DiskFileStore implements FileStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskFileStore.class);
     private static final String DRAFT_SUFFIX = ".draft";
     /** The names that {@link #draftOf} gives, and no others, since the folder may hold somebody's files. */
     private static final Pattern DRAFT = Pattern.compile(".*\\..{8}(-.{4}){3}-.{12}" + Pattern.quote(DRAFT_SUFFIX));
@@ -198,14 +201,22 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         justDeleted.put(name, true);
         try {
             if (Files.isSymbolicLink(path(name)) && !ColdFolder.isUnvouched(path(name))) {
-                Files.deleteIfExists(directory.resolve(Files.readSymbolicLink(path(name))));
+                freeCold(directory.resolve(Files.readSymbolicLink(path(name))));
             }
             Files.deleteIfExists(path(name));
-
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path(name), e);
         }
         forget(name);
+    }
+
+    /** Without its link a cold file only takes space, so a cold disk that is read-only or hangs must stop no replica. */
+    private static void freeCold(Path file) {
+        try {
+            ColdCalls.impatiently(() -> ColdCalls.call(() -> Files.deleteIfExists(file)));
+        } catch (IOException e) {
+            LOG.warn("{} is no longer needed, but could not be deleted: {}", file, e.toString());
+        }
     }
 
     @Override

@@ -54,6 +54,21 @@ class ColdFolderTest {
         assertThat(folder.resolve("cold")).isEmptyDirectory();
     }
 
+    /** A folder with something in it stands for a file on a read-only disk, which would stop root too. */
+    @Test
+    void aFileIsDeletedThoughTheColdDiskKeepsItsBytes() throws IOException {
+        move(folder.resolve("cold"));
+        Path cold = hot.toRealPath();
+        Files.delete(cold);
+        Files.createDirectories(cold.resolve("obstacle"));
+
+        try (DiskFileStore store = new DiskFileStore(hot.getParent())) {
+            store.delete("old");
+
+            assertThat(store.exists("old")).isFalse();
+        }
+    }
+
     @Test
     void aDataFolderWithItsColdFilesInsideCanBeMoved() throws IOException {
         move(data.resolve("cold"));
