@@ -41,6 +41,7 @@ final class CsvRows implements RowSource {
     private static final Pattern SEPARATOR_HINT = Pattern.compile("sep=.");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
+    private static final Pattern SPLIT_TIME = Pattern.compile("[^;]*:\\d\\d:\\d\\d;\\d[^;]*;[\\d;]*\\d(\\.0*)?");
 
     private final BufferedReader text;
     private final WantedFields fields;
@@ -340,7 +341,8 @@ final class CsvRows implements RowSource {
             return true;
         }
         return values.size() > header.width()
-                && (!header.allowsPadding(fields) || (separator == ',' && hasSplitNumber(values)));
+                && (!header.allowsPadding(fields)
+                        || (separator == ',' && (hasSplitNumber(values) || hasSplitTime(values))));
     }
 
     private boolean spills(List<String> values) {
@@ -353,11 +355,9 @@ final class CsvRows implements RowSource {
      */
     private boolean cannotHaveShifted(List<String> values) {
         int last = header.namedWidth() - 1;
-        String field = fields.named(header.names().get(last));
         return !header.hasTextBeforeLast(fields)
                 && (last > 1 || values.size() == header.width())
-                && ((field != null && fields.required.contains(field))
-                        || !DATA.matcher(values.get(last)).matches());
+                && (isRequired(last) || !DATA.matcher(values.get(last)).matches());
     }
 
     private static boolean hasSplitNumber(List<String> values) {
@@ -365,6 +365,22 @@ final class CsvRows implements RowSource {
                 .anyMatch(i -> SPLIT_NUMBER
                         .matcher(values.get(i - 1) + ";" + values.get(i))
                         .matches());
+    }
+
+    /** Logs write {@code 12:00:03,123}. The numbers after that all move on by one, the last into an optional column. */
+    private boolean hasSplitTime(List<String> values) {
+        int last = header.namedWidth() - 1;
+        int time = header.columns().getOrDefault("event_time", last);
+        return time < last - 1
+                && !isRequired(last)
+                && SPLIT_TIME
+                        .matcher(String.join(";", values.subList(time, last + 1)))
+                        .matches();
+    }
+
+    private boolean isRequired(int column) {
+        String field = fields.named(header.names().get(column));
+        return field != null && fields.required.contains(field);
     }
 
     private @Nullable Cell cell(String field, String written) {

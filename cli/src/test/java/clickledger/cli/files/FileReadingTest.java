@@ -405,6 +405,33 @@ class FileReadingTest {
         assertThat(printed("click_id")).containsExactly("a", "b", "c");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-01-05 12:00:03,123", "2027-01-05T12:00:03,5", "2027-01-05 12:00:03,042517"})
+    void theFractionOfATimeIsNoAdvertiser(String time) throws IOException {
+        String rows = "click_id,event_time,advertiser_id,ad_id,cost_micros,source\na," + time + ",17,4211,250000,\n";
+
+        assertThat(run("import", rows, UTF_8, "--zone=UTC")).isOne();
+
+        assertThat(err.toString()).contains("more values than the header");
+        assertThat(printed("click_id")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-05 12:00:03,10.0.0.1",
+        "2027-01-05 12:00:03,web",
+        "2027-01-05T12:00:03Z,9001",
+        "2027-01-05 12:00:03.123,9001"
+    })
+    void aRowThatNoFractionCanHaveShiftedMayEndInAComma(String time, String source) throws IOException {
+        String rows = "click_id,event_time,advertiser_id,ad_id,cost_micros,source\na," + time + ",17,4211,250000,"
+                + source + ",\n";
+
+        assertThat(run("import", rows, UTF_8, "--zone=UTC")).as(err.toString()).isZero();
+
+        assertThat(printed("source")).containsExactly(source);
+    }
+
     @Test
     void halfAnIdIsNoReason() throws IOException {
         assertThat(run("void", "click_id,reason\na,b,\nc,bot\n", UTF_8)).isOne();

@@ -1,0 +1,15 @@
+# A comma in a time billed other advertisers
+
+**Found by** the independent check of the clients, made by a model.
+
+**How it showed.** Under `click_id,event_time,advertiser_id,ad_id,cost_micros,source`, the row `ID,2027-01-08 11:20:03,123,17,4211,250000,` was billed to advertiser 123, with exit code 0. Logging libraries write times so.
+
+**Cause.** The wrong guess that only a text or a number with grouped digits holds a comma. So the empty value past the header's end passed for padding.
+
+**Fix.** A row that is longer than its header is refused if its time ends in whole seconds and only numbers follow it, up to an optional last column.
+
+**Cost.** A sound row of that shape is refused too, aloud: a time with no offset, a source that is a number, and a comma at its end that the header lacks.
+
+**What stays.** Epoch milliseconds with a decimal comma are not suspected, as sound rows of that shape are far more likely. If the header is padded too, the file is byte for byte a sound one.
+
+**Test.** `FileReadingTest.theFractionOfATimeIsNoAdvertiser` failed without the fix.
