@@ -175,6 +175,21 @@ class ColdFilesTest {
         }
     }
 
+    /** The node would take them for signs of its cold disk, and wait for that. */
+    @Test
+    void aRestoreKeepsNoLinkIntoAnAbandonedOnesColdFolder(@TempDir Path other) throws IOException {
+        NodeConfig config = restoreInto(other);
+        Path abandoned = Files.createFile(other.resolve("later-day.crc-00000000.parquet"));
+        Path link = Files.createSymbolicLink(clickFiles(config).resolve("later-day.parquet"), abandoned);
+
+        clickledger("restore --from", other.resolve("backup"), "--config", config.configDir())
+                .succeeded();
+
+        assertThat(link).doesNotExist();
+        assertThat(abandoned).exists();
+        assertThat(oldArchiveFile(config)).isSymbolicLink().isRegularFile();
+    }
+
     /** A file stands in for a closed folder, which would not stop root. */
     @Test
     void aRestoreThatFailedOnItsColdFolderCanBeCorrected(@TempDir Path other) throws IOException {

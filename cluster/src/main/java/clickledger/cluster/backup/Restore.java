@@ -144,6 +144,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                     Seeding seeding = new Seeding(config, data);
                     try (ColdSeeding cold = new ColdSeeding(seeding, snapshot)) {
                         seed(seeding, diskId, cold);
+                        cold.dropEarlierLinks();
                     }
                 })
                 .close();
