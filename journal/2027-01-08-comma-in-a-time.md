@@ -6,10 +6,10 @@
 
 **Cause.** The wrong guess that only a text or a number with grouped digits holds a comma. So the empty value past the header's end passed for padding.
 
-**Fix.** A row that is longer than its header is refused if its time ends in whole seconds and only numbers follow it, up to an optional last column.
+**Fix.** A row that is longer than its header is refused if its time ends in whole seconds and only numbers follow it, up to an optional last column. A split number may have a plus sign too.
 
 **Cost.** A sound row of that shape is refused too, aloud: a time with no offset, a source that is a number, and a comma at its end that the header lacks.
 
-**What stays.** Epoch milliseconds with a decimal comma are not suspected, as sound rows of that shape are far more likely. If the header is padded too, the file is byte for byte a sound one.
+**What stays.** Epoch milliseconds and micros with a decimal comma are not suspected, nor is a time right before the last column, as sound rows of those shapes are far more likely. If the header is padded too, the file is byte for byte a sound one.
 
 **Test.** `FileReadingTest.theFractionOfATimeIsNoAdvertiser` failed without the fix.

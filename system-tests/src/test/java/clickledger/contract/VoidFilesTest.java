@@ -39,6 +39,7 @@ class VoidFilesTest {
         storeAt(FIRST, 1, "reused");
         storeAt(FIRST, 3, "old");
         storeAt(FIRST, 43, "numbered-old");
+        storeAt(FIRST, 46, "numbered-anew");
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");
@@ -68,6 +69,7 @@ class VoidFilesTest {
         storeAt(NOW, 21, "named-too");
         storeAt(NOW, 22, "copied");
         storeAt(NOW, 23, "overlap");
+        storeAt(NOW, 47, "neighbours");
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 41, "numbered");
         storeAt(NOW, 42, "numbered-later");
@@ -362,6 +364,20 @@ class VoidFilesTest {
     }
 
     @Test
+    void norThoseOfAFileWhoseNameItsStemCannotHold() throws IOException {
+        String file = file("parts/bots.csv", "click_id", "neighbours");
+        run("void", file).succeeded();
+        for (String name : List.of("with\ttab", "part-" + "0".repeat(80))) {
+            run("void", file("parts/" + name + ".csv", "click_id", "neighbours"))
+                    .succeeded();
+        }
+
+        run("void", "--retract", file).succeeded();
+
+        assertThat(clicksOf(47)).isZero();
+    }
+
+    @Test
     void aFileThatVoidsAClickAgainByAnIdOfItsOwnIsRetractedWhole() throws IOException {
         String file = file(
                 "turned.csv",
@@ -404,6 +420,20 @@ class VoidFilesTest {
             run("void", file);
             assertRetractionAdvises(file, "retract the row without its verdict_id");
         }
+    }
+
+    @Test
+    void orWaitsForAnIdThatHadAClickBefore() throws IOException {
+        ManualCluster.eventually()
+                .until(() -> cluster.node(1)
+                                .post("/v1/clicks", click("numbered-anew", 46, 7, FIRST, 1000))
+                                .status()
+                        == 422);
+        run("void", file("anew.csv", "click_id", "numbered-anew"));
+        String file = file("anew.csv", "click_id,verdict_id", "numbered-anew,FRAUD-4711");
+        run("void", file);
+
+        assertRetractionAdvises(file, "retract the row without its verdict_id");
     }
 
     @Test

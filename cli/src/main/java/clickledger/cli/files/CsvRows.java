@@ -40,7 +40,7 @@ final class CsvRows implements RowSource {
     static final Pattern DATA = Pattern.compile("(?is)\\d.*|void|retract");
     private static final Pattern SEPARATOR_HINT = Pattern.compile("sep=.");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
-    private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("\\+?\\d{1,3};\\d{3}(\\.\\d+)?");
     private static final Pattern SPLIT_TIME = Pattern.compile("[^;]*:\\d\\d:\\d\\d;\\d[^;]*;[\\d;]*\\d(\\.0*)?");
 
     private final BufferedReader text;

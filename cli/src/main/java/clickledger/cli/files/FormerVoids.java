@@ -7,7 +7,6 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param undone the files that are retracted whole, this one among them, or none. A single row that retracts may well be followed by a new void
  */
-record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) {
+record FormerVoids(ClickLedgerClient client, VerdictIds ids, UndoneFiles undone) {
     private static final String NOT_FOUND = "not_found";
     private static final String TOO_OLD = "over 62 days old";
     private static final String TOO_MANY = "too many attempts";
@@ -92,9 +91,10 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
         JsonNode named = storyAtAnyAge(row.clickId(), row.eventTime());
         JsonNode story = storyOfClickOf(row, named);
         Set<String> retracted = retractedIn(named);
+        boolean mayMeanAComingClick = row.eventTime() == null || timeOf(story) == null;
         return voidsFromPath(story, row).stream()
                 .anyMatch(verdict -> mayKeepVoid(story, verdict, retracted)
-                        || (timeOf(story) == null && hasWaited(verdict) && !retracted.contains(idOf(verdict))));
+                        || (mayMeanAComingClick && hasWaited(verdict) && !retracted.contains(idOf(verdict))));
     }
 
     /** A retraction that came too late for its void is stored too, and withdraws nothing. */
@@ -137,7 +137,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, List<Path> undone) 
      * later ones of its tokens that no known path explains. A rule's never is, and a user who names the stem means no other.
      */
     private List<JsonNode> givenAgain(JsonNode story, Verdict row, List<JsonNode> fromPath) {
-        if (undone.isEmpty() || ids.file() == null) {
+        if (undone.files().isEmpty() || ids.file() == null) {
             return List.of();
         }
         Set<String> fileIds = Stream.concat(

@@ -62,7 +62,8 @@ public record VerdictFiles(
         ExecutorService lookUps = Executors.newFixedThreadPool(
                 LOOK_UPS_AT_ONCE, Thread.ofVirtual().factory());
         try {
-            new Upload<>(new Verdicts(lookUps, retract ? files : List.of()), options, output).run(files, cluster);
+            new Upload<>(new Verdicts(lookUps, retract ? UndoneFiles.of(files) : UndoneFiles.NONE), options, output)
+                    .run(files, cluster);
         } finally {
             lookUps.shutdownNow();
         }
@@ -70,7 +71,7 @@ public record VerdictFiles(
 
     private final class Verdicts implements Upload.Kind<Item> {
         private final Executor lookUps;
-        private final List<Path> undone;
+        private final UndoneFiles undone;
         private final Map<Path, VerdictIds> ids = new HashMap<>();
 
         /** The rows that retract, by stem and click id, in files that may also void. */
@@ -88,7 +89,7 @@ public record VerdictFiles(
         /** Unknown in a dry run. */
         private @Nullable String author;
 
-        Verdicts(Executor lookUps, List<Path> undone) {
+        Verdicts(Executor lookUps, UndoneFiles undone) {
             this.lookUps = lookUps;
             this.undone = undone;
         }
@@ -182,7 +183,7 @@ public record VerdictFiles(
             VerdictIds former = item.formerIds();
             if (former != null && retractedByStem != null) {
                 retractedByStem.join();
-                return failureIfVoidByStem(new FormerVoids(client, former, List.of()), verdict) == null;
+                return failureIfVoidByStem(new FormerVoids(client, former, UndoneFiles.NONE), verdict) == null;
             }
             if (verdict.action() != Verdict.Action.VOID) {
                 if (retractedById == null || ofFile == null) {
@@ -231,7 +232,8 @@ public record VerdictFiles(
                         own -> weight(own) == FAILED
                                 ? own
                                 : requireNonNullElse(
-                                        failureIfVoidByStem(new FormerVoids(client, former, List.of()), verdict), own),
+                                        failureIfVoidByStem(new FormerVoids(client, former, UndoneFiles.NONE), verdict),
+                                        own),
                         lookUps);
             } else if (retract) {
                 retractedByStem = retractedByStem == null ? outcome : CompletableFuture.allOf(retractedByStem, outcome);

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +31,15 @@ record VerdictIds(String stem, @Nullable Path file) {
      * follow from the content, so that a file can be mended, or cut down to the rows to retract.
      */
     static VerdictIds ofFile(Path file, @Nullable String author) {
-        String name = String.valueOf(file.getFileName()).replaceAll("[^ -~]", "_");
         String place = file.toString().equals("-")
                 ? "-"
                 : file.toAbsolutePath().normalize().toString();
         String hash = author == null ? "?".repeat(HASH_DIGITS) : hash(author + "\n" + place);
-        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash, file);
+        return new VerdictIds(nameInStem(file) + "-" + hash, file);
+    }
+
+    static String nameInStem(Path file) {
+        return start(String.valueOf(file.getFileName()).replaceAll("[^ -~]", "_"), MAX_NAME_CHARACTERS);
     }
 
     /** Those that give a row with this advertiser and time this id, if any do. */
@@ -50,11 +52,10 @@ record VerdictIds(String stem, @Nullable Path file) {
      * Whether the author gets this stem for standard input, for one of these files, or for another in their folders. Only
      * the hash can show that, since a user may name a stem of any shape.
      */
-    boolean isOfAFileNear(List<Path> files, String author) {
+    boolean isOfAFileNear(UndoneFiles files, String author) {
         Matcher named = NAME_AND_HASH.matcher(stem);
         return named.matches()
-                && files.stream()
-                        .flatMap(path -> Stream.of(path, path.resolveSibling(named.group(1)), Path.of("-")))
+                && files.near(named.group(1))
                         .anyMatch(path -> ofFile(path, author).stem.equals(stem));
     }
 

@@ -41,7 +41,7 @@ class FormerVoidsTest {
         try (ClickLedgerClient client = ClickLedgerClient.to(
                         "http://127.0.0.1:" + server.getAddress().getPort())
                 .open()) {
-            return new FormerVoids(client, VerdictIds.named("list"), List.of(Path.of("list"))).of(ROW);
+            return new FormerVoids(client, VerdictIds.named("list"), UndoneFiles.of(List.of(Path.of("list")))).of(ROW);
         } finally {
             server.stop(0);
         }
