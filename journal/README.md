@@ -331,8 +331,19 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [After a restore, an entry's id can name other figures](2027-01-08-entry-ids-after-a-restore.md)
 - [The checks of release 0.3.0](2027-01-08-checks-of-the-release.md)
 - [A rule whose searches hung held up the other rules](2027-01-08-one-rule-takes-every-turn.md)
-- [`restore --dir` replaces an earlier restore before it has checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
+- [`restore --dir` replaced an earlier restore before it had checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
 - [The searches of rules outgrew the heap](2027-01-08-searches-outgrew-the-heap.md)
 - [A shifted row passed once a spreadsheet had padded all rows to its width](2027-01-08-shifted-row-padded-like-the-rest.md)
 - [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)
 - [A test assumed a revision's number](2027-01-08-test-assumed-a-revision-number.md)
+- [A restore that was begun again left a node waiting for the abandoned cold folder](2027-01-08-abandoned-restores-links.md)
+- [The tests' browser could miss a button](2027-01-08-browser-press-missed.md)
+- [A comma in a time billed other advertisers](2027-01-08-comma-in-a-time.md)
+- [A deletion on a hung cold disk stopped the watermark](2027-01-08-hung-deletion-stops-the-watermark.md)
+- [`--retract` took a neighbour with a long or non-ASCII name for itself](2027-01-08-neighbour-with-a-long-name.md)
+- [A read-only cold disk kept a ledger replica from starting](2027-01-08-read-only-cold-disk-stops-a-ledger.md)
+- [`void --retract --verdict-id rule-N` withdrew that rule's own voids](2027-01-08-stem-withdraws-a-rules-voids.md)
+- [A test looked back at a watermark that later clicks could share](2027-01-08-test-looked-back-at-a-shared-watermark.md)
+- [A test's sick node held up its sound one](2027-01-08-test-nodes-shared-a-lock.md)
+- [Tests let go of ports that they still needed](2027-01-08-tests-let-go-of-their-ports.md)
+- [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
