@@ -75,11 +75,20 @@ public final class RosterCopy {
     private static Roster read(NodeConfig config, Disk disk) throws IOException {
         Roster founding = Roster.founding(config.definition());
         try {
-            return SmallFile.read(disk, FILE, FORMAT, Roster.class).orElse(founding);
+            return SmallFile.read(disk, FILE, FORMAT, Roster.class)
+                    .filter(stored -> !standsFor(founding, stored, config))
+                    .orElse(founding);
         } catch (DamagedFileException e) {
             LOG.warn("{}; asking the founding nodes for it", e.getMessage());
             return founding;
         }
+    }
+
+    /** Release 0.2.0 replaced a founder at its address with no change of the roster, so no newer one would reach that machine. */
+    private static boolean standsFor(Roster founding, Roster stored, NodeConfig config) {
+        return isForNewNode(stored)
+                && config.generation() == 0
+                && stored.members().equals(founding.members());
     }
 
     public static void write(Path configDir, Roster roster) throws IOException {
