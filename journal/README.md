@@ -347,3 +347,5 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A test's sick node held up its sound one](2027-01-08-test-nodes-shared-a-lock.md)
 - [Tests let go of ports that they still needed](2027-01-08-tests-let-go-of-their-ports.md)
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
+- [A new `cold.dir` moved nothing while a seal was late, or with a longer `retention.hot`](2027-01-08-new-cold-folder-moves-nothing.md)
+- [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)

@@ -90,6 +90,20 @@ final class ColdMover {
         return Files.isDirectory(host.file(shard, ""));
     }
 
+    /** The last period that is cold already, which a longer {@code retention.hot} doesn't undo. */
+    int movedThrough(ShardId shard) {
+        try {
+            return new ColdProgress(new LocalDisk(dataDir), shard)
+                            .read()
+                            .map(Position::nextPeriod)
+                            .orElse(firstPeriod)
+                    - 1;
+        } catch (IOException _) {
+            // Its first move will say why.
+            return firstPeriod - 1;
+        }
+    }
+
     /** Returns how many files it moved. */
     int move(ShardId shard, int throughPeriod)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {

@@ -8,7 +8,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
-import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.time.GetClusterTime;
 import java.io.IOException;
 import java.util.HashSet;
@@ -56,7 +56,8 @@ public final class Retention implements AutoCloseable {
                 config.coldDir(),
                 label,
                 spec.firstPeriod());
-        throughPeriod = spec.firstPeriod() - 1;
+        throughPeriod =
+                spec.allShards().stream().mapToInt(mover::movedThrough).max().orElseThrow();
     }
 
     public static Retention start(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
@@ -98,7 +99,7 @@ public final class Retention implements AutoCloseable {
         }
     }
 
-    private void poll() {
+    void poll() {
         try {
             advance();
             if (throughPeriod >= spec.firstPeriod()) {
@@ -123,8 +124,8 @@ public final class Retention implements AutoCloseable {
     private void advance() throws InterruptedException {
         try {
             int old = spec.calendar().firstUncutPeriod(ask(new GetClusterTime()).nowMs() - hotMs) - 1;
-            if (old > throughPeriod && ask(new GetPeriod(old)).seal() != null) {
-                throughPeriod = old;
+            if (old > throughPeriod) {
+                throughPeriod = Math.clamp(ask(new GetNextSeal()).period() - 1L, throughPeriod, old);
             }
         } catch (ExecutionException e) {
             LOG.debug("the control shard is out of reach, so no further period counts as old", e);

@@ -22,11 +22,16 @@ import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.time.GetClusterTime;
 import clickledger.raft.Base;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -283,6 +288,44 @@ class ColdMoverTest {
         }
 
         assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
+    }
+
+    @Test
+    void sealedDaysMoveWhileALaterOldOneAwaitsItsSeal() throws Exception {
+        writeDay(0);
+        writeDay(1);
+
+        pollOnce("cold", 100, 1);
+
+        assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
+        assertThat(Files.isSymbolicLink(host.file(CLICKS, attempts(1)))).isFalse();
+    }
+
+    /** As after {@code retention.hot} was raised. */
+    @Test
+    void aColdDayMovesToANewColdFolderThoughItIsNotOld() throws Exception {
+        writeDay(0);
+        writeDay(1);
+        started().move(CLICKS, 0);
+
+        pollOnce("new", 5, 4);
+
+        assertThat(host.file(CLICKS, attempts(0)).toRealPath()).startsWith(data.resolve("new"));
+        assertThat(Files.isSymbolicLink(host.file(CLICKS, attempts(1)))).isFalse();
+    }
+
+    private void pollOnce(String coldDir, int today, int firstUnsealed) throws IOException {
+        Shards control = (Shards) Proxy.newProxyInstance(
+                Shards.class.getClassLoader(),
+                new Class<?>[] {Shards.class},
+                (_, _, arguments) -> CompletableFuture.completedFuture(
+                        arguments[1] instanceof GetClusterTime
+                                ? new GetClusterTime.Now(Duration.ofDays(today).toMillis())
+                                : new PeriodStatus(firstUnsealed, PeriodStatus.State.CLOSING, List.of(), null)));
+        NodeConfig config = config(coldDir);
+        try (Retention retention = new Retention(config, ColdLabel.open(config), control, host)) {
+            retention.poll();
+        }
     }
 
     @Test
