@@ -6,7 +6,9 @@
 
 **Cause.** The wrong guess that only a text or a number with grouped digits holds a comma. So the empty value past the header's end passed for padding.
 
-**Fix.** A row that is longer than its header is refused if its time ends in whole seconds and only numbers follow it, up to an optional last column. A split number may have a plus sign too.
+**Fix.** A row that is longer than its header is refused if its time ends in whole seconds and digits follow it, and an optional last column holds a number. A split number may have a plus sign too.
+
+**What failed.** My first pattern knew only bare digits, and a second check got `"1,250,000"` through. It now asks the reader of numbers (`norIfTheCostIsSpeltOtherwise`).
 
 **Cost.** A sound row of that shape is refused too, aloud: a time with no offset, a source that is a number, and a comma at its end that the header lacks.
 

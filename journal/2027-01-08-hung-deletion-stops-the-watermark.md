@@ -8,4 +8,6 @@
 
 **Fix.** [That of the read-only disk](2027-01-08-read-only-cold-disk-stops-a-ledger.md): the deletion is given 2 s. Catching its error alone would not have cured this.
 
+**Cost.** Four deletions that hang make the disk count as hung. A second check showed that reads of cold files then get 503, also where only writes hang.
+
 **Test.** The check's script, which hangs the call with a preloaded library, failed before and passes. CI tests only a deletion that fails, since a pipe can't make one hang.

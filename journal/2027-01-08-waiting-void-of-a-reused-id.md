@@ -8,4 +8,9 @@
 
 **Fix.** It counts too if the row has no time, since that row may mean the click to come.
 
+**What failed.** At first a void that had expired counted too, as a second check showed (`butNotIfThatVoidHasExpired`).
+
+**What stays.** If the row has gained or lost its time, and so names the id's older click, its waiting void is left in silence. It can't be told from another row's, which a file that was cut down means to keep.
+To count every waiting void was tried before, and failed sound retractions. `aRowThatHasLostItsTimeWithdrawsItsWaitingVoid` is the known issue.
+
 **Test.** `VoidFilesTest.orWaitsForAnIdThatHadAClickBefore` failed without the fix.

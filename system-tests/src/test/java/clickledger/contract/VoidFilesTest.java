@@ -39,7 +39,8 @@ class VoidFilesTest {
         storeAt(FIRST, 1, "reused");
         storeAt(FIRST, 3, "old");
         storeAt(FIRST, 43, "numbered-old");
-        storeAt(FIRST, 46, "numbered-anew");
+        storeAt(FIRST, 46, "numbered-anew", "cut-to-its-id");
+        run("void", file("expired.csv", "click_id", "never-came"));
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");
@@ -424,16 +425,43 @@ class VoidFilesTest {
 
     @Test
     void orWaitsForAnIdThatHadAClickBefore() throws IOException {
-        ManualCluster.eventually()
-                .until(() -> cluster.node(1)
-                                .post("/v1/clicks", click("numbered-anew", 46, 7, FIRST, 1000))
-                                .status()
-                        == 422);
+        retryStale("numbered-anew");
         run("void", file("anew.csv", "click_id", "numbered-anew"));
         String file = file("anew.csv", "click_id,verdict_id", "numbered-anew,FRAUD-4711");
         run("void", file);
 
         assertRetractionAdvises(file, "retract the row without its verdict_id");
+    }
+
+    @Test
+    void butNotIfThatVoidHasExpired() throws IOException {
+        String file = file("expired.csv", "click_id,verdict_id", "never-came,FRAUD-4711");
+        run("void", file);
+
+        run("void", "--retract", file).succeeded();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks after the file's retraction")
+    void aRowThatHasLostItsTimeWithdrawsItsWaitingVoid() throws IOException {
+        retryStale("cut-to-its-id");
+        run("void", file("cut.csv", "click_id,event_time", "cut-to-its-id," + NOW));
+        String file = file("cut.csv", "click_id", "cut-to-its-id");
+        run("void", file);
+        run("void", "--retract", file).succeeded();
+
+        storeAt(NOW, 48, "cut-to-its-id");
+
+        assertThat(clicksOf(48)).as("the clicks after the file's retraction").isOne();
+    }
+
+    /** That brings the first day's click into the story of its id. */
+    private static void retryStale(String clickId) {
+        ManualCluster.eventually()
+                .until(() -> cluster.node(1)
+                                .post("/v1/clicks", click(clickId, 46, 7, FIRST, 1000))
+                                .status()
+                        == 422);
     }
 
     @Test

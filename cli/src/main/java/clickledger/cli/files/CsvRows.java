@@ -41,7 +41,7 @@ final class CsvRows implements RowSource {
     private static final Pattern SEPARATOR_HINT = Pattern.compile("sep=.");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\+?\\d{1,3};\\d{3}(\\.\\d+)?");
-    private static final Pattern SPLIT_TIME = Pattern.compile("[^;]*:\\d\\d:\\d\\d;\\d[^;]*;[\\d;]*\\d(\\.0*)?");
+    private static final Pattern SPLIT_TIME = Pattern.compile("[^;]*:\\d\\d:\\d\\d;\\d.*");
 
     private final BufferedReader text;
     private final WantedFields fields;
@@ -374,8 +374,9 @@ final class CsvRows implements RowSource {
         return time < last - 1
                 && !isRequired(last)
                 && SPLIT_TIME
-                        .matcher(String.join(";", values.subList(time, last + 1)))
-                        .matches();
+                        .matcher(values.get(time) + ";" + values.get(time + 1))
+                        .matches()
+                && InputRow.looksWhole(values.get(last));
     }
 
     private boolean isRequired(int column) {

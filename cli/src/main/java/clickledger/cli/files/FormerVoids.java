@@ -94,7 +94,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, UndoneFiles undone)
         boolean mayMeanAComingClick = row.eventTime() == null || timeOf(story) == null;
         return voidsFromPath(story, row).stream()
                 .anyMatch(verdict -> mayKeepVoid(story, verdict, retracted)
-                        || (mayMeanAComingClick && hasWaited(verdict) && !retracted.contains(idOf(verdict))));
+                        || (mayMeanAComingClick && mayStillWait(named, verdict) && !retracted.contains(idOf(verdict))));
     }
 
     /** A retraction that came too late for its void is stored too, and withdraws nothing. */
@@ -279,6 +279,15 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids, UndoneFiles undone)
 
     private static boolean hasWaited(JsonNode verdict) {
         return verdict.required("status").asString().equals("pending");
+    }
+
+    /** The story's last verdict tells how late it is at the least. */
+    private static boolean mayStillWait(JsonNode story, JsonNode verdict) {
+        Instant end = receivedAt(verdict).plusMillis(ClickRules.VOID_WAIT_MS);
+        return hasWaited(verdict)
+                && story.path("verdicts")
+                        .valueStream()
+                        .noneMatch(other -> receivedAt(other).isAfter(end));
     }
 
     /** The click that came while a void waited. */

@@ -432,6 +432,17 @@ class FileReadingTest {
         assertThat(printed("source")).containsExactly(source);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\"1,250,000\"", "1.250.000", "1 250 000", "+1250000", "1250000.0"})
+    void norIfTheCostIsSpeltOtherwise(String cost) throws IOException {
+        String rows = "click_id,event_time,advertiser_id,ad_id,cost_micros,source\na,2027-01-05 12:00:03,123,17,4211,"
+                + cost + ",\n";
+
+        assertThat(run("import", rows, UTF_8, "--zone=UTC")).isOne();
+
+        assertThat(printed("click_id")).isEmpty();
+    }
+
     @Test
     void halfAnIdIsNoReason() throws IOException {
         assertThat(run("void", "click_id,reason\na,b,\nc,bot\n", UTF_8)).isOne();
