@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,6 +67,9 @@ final class Recovery {
     /** For how long a copy waits for a voter that is away, and may have a file that all the others lack. */
     private static final long PATIENCE_MS = 600_000;
 
+    private static final long ROOM_PAUSE_MS = 500;
+    private static final long ROOM_WARNING_MS = 60_000;
+
     private final HostServices services;
     private final NodeLoop loop;
     private final ShardId shard;
@@ -91,6 +95,7 @@ final class Recovery {
 
     private long distrustedUntilMs;
     private boolean stoppedForOldFile;
+    private long nextRoomWarningMs = Long.MIN_VALUE;
 
     /** Whatever took a file away may have taken old ones too. Wrong bytes in one file say nothing of the others. */
     private boolean missedAFile;
@@ -512,13 +517,40 @@ final class Recovery {
                 return walk(
                                 offer.checkpoint().files(),
                                 file -> file.equals(present.get(file.name())) || file.equals(copied.get(file.name())),
-                                file -> copy(file, offer.node()))
+                                file -> awaitRoomFor(file.file()).thenCompose(_ -> copy(file, offer.node())))
                         .thenCompose(_ -> {
                             boolean fresh = loop.elapsedMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2;
                             return fresh ? isAllToBeHad(minIndex) : CompletableFuture.completedFuture(false);
                         })
                         .thenCompose(enough -> enough ? install(offer) : copyCheckpoint(round + 1));
             });
+        }
+
+        /** A replica that a move brings here leaves the reserve to the node's others. A voter never waits: a majority may need it. */
+        private CompletableFuture<Done> awaitRoomFor(FileRef file) {
+            AtomicBoolean fits = new AtomicBoolean();
+            return Steps.repeat(
+                    () -> !fits.get() && isNewcomer(),
+                    () -> loop.blocking(() -> services.space().canSpare(file.sizeBytes()))
+                            .thenCompose(spare -> {
+                                fits.set(spare);
+                                return spare ? Steps.done() : pauseForRoom();
+                            }));
+        }
+
+        private boolean isNewcomer() {
+            return joined == null && !member.status().voterNodes().contains(services.self()) && !copier.isVoter();
+        }
+
+        private CompletableFuture<Done> pauseForRoom() {
+            if (loop.elapsedMs() >= nextRoomWarningMs) {
+                nextRoomWarningMs = loop.elapsedMs() + ROOM_WARNING_MS;
+                LOG.warn(
+                        "{} waits for room on the data disk, since its copy would come too near disk.reserve."
+                                + " Grow the disk, or take back the change of the nodes or replicas",
+                        shard);
+            }
+            return loop.after(ROOM_PAUSE_MS).thenCompose(_ -> copier.pace().apply(0));
         }
 
         /** The others serve without a file that all of them need and none has. Waiting for it would only leave them alone. */

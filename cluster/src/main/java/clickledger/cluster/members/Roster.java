@@ -86,6 +86,22 @@ public record Roster(
         return new Roster(other, replicas, lastId, seats, targets, formatVersion, sizing);
     }
 
+    /** With each shard's voters as its target, unless no leader of it is heard. */
+    Roster asPlaced(Function<ShardId, List<Integer>> votersByLeader) {
+        List<Target> placed = targets.stream()
+                .map(target -> {
+                    List<Integer> voters = votersByLeader.apply(target.shard());
+                    return voters.isEmpty() ? target : new Target(target.shard(), voters);
+                })
+                .toList();
+        return new Roster(version, replicas, lastId, seats, placed, formatVersion, sizing);
+    }
+
+    boolean resumesANodeOf(Roster before) {
+        return before.seats.stream()
+                .anyMatch(seat -> seat.duty() != Duty.ACTIVE && seats.contains(new Seat(seat.member(), Duty.ACTIVE)));
+    }
+
     static List<Seat> staying(List<Seat> seats) {
         return seats.stream().filter(seat -> seat.duty() != Duty.LEAVING).toList();
     }

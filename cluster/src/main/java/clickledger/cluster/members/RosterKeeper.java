@@ -126,8 +126,17 @@ public final class RosterKeeper implements Concern {
                 : change;
     }
 
+    /** What takes a change back is planned from where the replicas are, so that it keeps no move that waits for room. */
+    private Roster plan(RosterChange change) {
+        Roster before = roster.withFirstSizing(chosenAtCreation);
+        Roster next = change.applyTo(before);
+        return next.replicas() < before.replicas() || next.resumesANodeOf(before)
+                ? change.applyTo(before.asPlaced(control.replica().shards()::votingNodes))
+                : next;
+    }
+
     private CompletableFuture<Roster> make(RosterChange change) {
-        Roster next = change.applyTo(roster.withFirstSizing(chosenAtCreation));
+        Roster next = plan(change);
         if (next.version() == roster.version()) {
             return CompletableFuture.completedFuture(roster);
         }
