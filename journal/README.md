@@ -349,3 +349,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [A new `cold.dir` moved nothing while a seal was late, or with a longer `retention.hot`](2027-01-08-new-cold-folder-moves-nothing.md)
 - [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)
+- [A move filled the disks to the last byte](2027-01-08-a-move-filled-the-disks.md)
