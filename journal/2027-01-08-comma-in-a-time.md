@@ -8,7 +8,7 @@
 
 **Fix.** A row that is longer than its header is refused if its time ends in whole seconds and digits follow it, and an optional last column holds a number. A split number may have a plus sign too.
 
-**What failed.** My first pattern knew only bare digits, and a second check got `"1,250,000"` through. It now asks the reader of numbers (`norIfTheCostIsSpeltOtherwise`).
+**What failed.** My first pattern knew only bare digits, and a second check got `"1,250,000"` through. It now asks the reader of numbers (`norIfTheCostIsSpeltOtherwise`). A third check showed that this refused a quarter of all IP addresses as sources, so four parts with points are no cost here (`aRowThatNoFractionCanHaveShiftedMayEndInAComma`).
 
 **Cost.** A sound row of that shape is refused too, aloud: a time with no offset, a source that is a number, and a comma at its end that the header lacks.
 

@@ -42,6 +42,7 @@ final class CsvRows implements RowSource {
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\+?\\d{1,3};\\d{3}(\\.\\d+)?");
     private static final Pattern SPLIT_TIME = Pattern.compile("[^;]*:\\d\\d:\\d\\d;\\d.*");
+    private static final Pattern IP_ADDRESS = Pattern.compile("\\d+(\\.\\d+){3}");
 
     private final BufferedReader text;
     private final WantedFields fields;
@@ -376,7 +377,14 @@ final class CsvRows implements RowSource {
                 && SPLIT_TIME
                         .matcher(values.get(time) + ";" + values.get(time + 1))
                         .matches()
-                && InputRow.looksWhole(values.get(last));
+                && mayBeANumber(cell("cost_micros", values.get(last)));
+    }
+
+    /** An IP address may look like digits that are grouped by points, and is far more likely. */
+    private static boolean mayBeANumber(@Nullable Cell cell) {
+        return cell != null
+                && InputRow.looksWhole(cell.text())
+                && !IP_ADDRESS.matcher(cell.text()).matches();
     }
 
     private boolean isRequired(int column) {

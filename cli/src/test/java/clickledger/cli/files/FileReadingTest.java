@@ -419,6 +419,7 @@ class FileReadingTest {
     @ParameterizedTest
     @CsvSource({
         "2027-01-05 12:00:03,10.0.0.1",
+        "2027-01-05 12:00:03,172.217.160.142",
         "2027-01-05 12:00:03,web",
         "2027-01-05T12:00:03Z,9001",
         "2027-01-05 12:00:03.123,9001"
@@ -433,7 +434,7 @@ class FileReadingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\"1,250,000\"", "1.250.000", "1 250 000", "+1250000", "1250000.0"})
+    @ValueSource(strings = {"\"1,250,000\"", "1.250.000", "1 250 000", "+1250000", "1250000.0", "\" 1250000\""})
     void norIfTheCostIsSpeltOtherwise(String cost) throws IOException {
         String rows = "click_id,event_time,advertiser_id,ad_id,cost_micros,source\na,2027-01-05 12:00:03,123,17,4211,"
                 + cost + ",\n";
