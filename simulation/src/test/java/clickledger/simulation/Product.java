@@ -101,7 +101,10 @@ final class Product {
 
     /** Lists in place of the click and ledger shards. Only opening is passed on, since a list has no file that could be rebuilt. */
     static World worldOfLists(Scheduler scheduler, int nodes, Replica.Factory lists) {
-        ClusterSpec spec = Setup.oneShardOfEachKind();
+        return worldOfLists(scheduler, Setup.oneShardOfEachKind(), nodes, lists);
+    }
+
+    static World worldOfLists(Scheduler scheduler, ClusterSpec spec, int nodes, Replica.Factory lists) {
         Replica.Factory replicas = withRoster(lists, World.founding(spec, nodes));
         return new World(scheduler, spec, nodes, (context, checkpoint) -> replicas.open(context, checkpoint));
     }

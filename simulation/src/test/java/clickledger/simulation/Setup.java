@@ -60,8 +60,22 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
     }
 
     static ClusterSpec oneShardOfEachKind() {
+        return shardsOfEachKind(1);
+    }
+
+    static ClusterSpec shardsOfEachKind(int shards) {
         return new ClusterSpec(
-                "simulated", CREATED_MS, true, CALENDARS.getFirst(), "USD", 2, 1, 1, ClusterSpec.Salting.HOT, 1, 16);
+                "simulated",
+                CREATED_MS,
+                true,
+                CALENDARS.getFirst(),
+                "USD",
+                2,
+                shards,
+                shards,
+                ClusterSpec.Salting.HOT,
+                1,
+                16);
     }
 
     Replica.Factory replicas() {
