@@ -351,3 +351,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)
 - [A move filled the disks to the last byte](2027-01-08-a-move-filled-the-disks.md)
 - [A resume can keep a move that waits for room](2027-01-08-resume-keeps-a-waiting-move.md)
+- [A copy does without a file that a stalled replica has yet to write](2027-01-08-copy-does-without-an-unwritten-file.md)

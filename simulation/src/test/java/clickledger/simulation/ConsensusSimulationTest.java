@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,12 @@ class ConsensusSimulationTest {
     @Test
     void aCheckpointNamesNoAbsentFile() {
         assertPasses(5_019_039);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "CHECKPOINT_IS_WHOLE: a checkpoint names the absent")
+    void norOneThatAStalledReplicaHasYetToWrite() {
+        assertPasses(77_020_276);
     }
 
     private static void assertPasses(long seed) {
