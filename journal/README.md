@@ -352,3 +352,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [A move filled the disks to the last byte](2027-01-08-a-move-filled-the-disks.md)
 - [A resume can keep a move that waits for room](2027-01-08-resume-keeps-a-waiting-move.md)
 - [A copy does without a file that a stalled replica has yet to write](2027-01-08-copy-does-without-an-unwritten-file.md)
+- [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)

@@ -6,6 +6,7 @@ import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -51,6 +52,18 @@ class WrongStateTest {
     @Test
     void aReplicaAsksForNoSealBeforeTheFirst() {
         run(new Case(WrongValue.CLICK_CHECKPOINT, Trigger.Role.LEADER, 40_093));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "NO_REPLICA_FAILS: something failed on node 3")
+    void aWrongVerdictRunFailsNoReplicaThatReadsIt() {
+        run(new Case(WrongValue.DISGUISED_VERDICT_RUN, Trigger.Role.FOLLOWER, 88_000_095));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "histories-0-0.run, which the durable checkpoint names, was changed")
+    void aWrongCheckpointOverwritesNoVerdictRun() {
+        run(new Case(WrongValue.CLICK_CHECKPOINT, Trigger.Role.LEADER, 88_000_030));
     }
 
     /** Gives the kinds of mend that the status shows. */
