@@ -1,6 +1,7 @@
 package clickledger.cluster.members;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Request;
 import java.util.Objects;
 
@@ -19,4 +20,9 @@ public record ReleaseReport(String release, int newestFormat, int clusterFormat)
     /** Asks a node. */
     @Format("roster.read-release")
     public record Read() implements Request<ReleaseReport> {}
+
+    /** Whether the node can take what lies behind that gate, though the cluster may not write it yet. */
+    public boolean speaks(FormatGate gate) {
+        return gate.isOpenAt(newestFormat);
+    }
 }

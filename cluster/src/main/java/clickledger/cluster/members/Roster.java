@@ -4,6 +4,7 @@ import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Placement;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -127,5 +128,9 @@ public record Roster(
 
     public Seat seat(int node) {
         return find(node).orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "there is no node " + node));
+    }
+
+    public boolean allows(FormatGate gate) {
+        return gate.isOpenAt(formatVersion);
     }
 }

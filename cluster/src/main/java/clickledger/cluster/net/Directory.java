@@ -1,6 +1,7 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import java.util.List;
@@ -58,6 +59,10 @@ public final class Directory {
     /** The newest format version that this node may write. */
     public int formatVersion() {
         return formatVersion;
+    }
+
+    public boolean allows(FormatGate gate) {
+        return gate.isOpenAt(formatVersion);
     }
 
     /** Shuts this machine out if its release is too old for that version. */

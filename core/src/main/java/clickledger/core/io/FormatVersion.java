@@ -9,7 +9,7 @@ public final class FormatVersion {
 
     /** Not a constant, which other classes would copy: a test builds a next release by replacing a few classes. */
     public static int newest() {
-        return 2;
+        return 3;
     }
 
     /** For a kind of file with a version of its own. */

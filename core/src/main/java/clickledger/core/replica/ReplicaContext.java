@@ -2,6 +2,7 @@ package clickledger.core.replica;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
@@ -48,6 +49,10 @@ public interface ReplicaContext extends Mends {
      * that at different times, so it may steer what a leader proposes but never how an entry is applied.
      */
     int formatVersion();
+
+    default boolean allows(FormatGate gate) {
+        return gate.isOpenAt(formatVersion());
+    }
 
     /** Completes once this replica, as leader, has applied all that was committed before the call (ReadIndex). */
     CompletableFuture<Done> readBarrier();
