@@ -123,6 +123,12 @@ class BackupAndRestoreTest {
             Api api = restored.node(1);
             assertThat(api.read("/v1/status").required("cluster_id").asString()).isNotEqualTo(oldClusterId);
             eventually()
+                    .untilAsserted(() -> assertThat(api.as(financeToken).get("/v1/whoami").text()).contains("503", "token accept"));
+            assertThat(clickledger("token list --dir", directory).succeeded().out()).containsPattern("leaked .* suspended");
+            clickledger("token revoke leaked --dir", directory).succeeded();
+            clickledger("token accept --dir", directory).succeeded();
+            assertThat(clickledger("token list --dir", directory).succeeded().out()).doesNotContain("suspended");
+            eventually()
                     .untilAsserted(() -> assertThat(read(api.as(financeToken))).isEqualTo(sealedAnswers));
 
             restored.setClock(end);
@@ -442,7 +448,7 @@ class BackupAndRestoreTest {
                 clickledger("restore --snapshot 000001 --from", backups, "--dir", out, "--port", Ports.free());
 
         assertThat(restore.succeeded().out())
-                .contains("even if they were revoked after that time: books, leaked.", "revoke them again: leaked.");
+                .contains("may have been revoked after that time: books, leaked.", "revoke them again: leaked.");
     }
 
     @Test

@@ -150,6 +150,8 @@ class FixtureTest {
         try (ManualCluster cluster = restore(Instant.parse("2027-01-06T10:45:00Z"))) {
             assertTheSealedDayIsUnchanged(cluster);
             assertThat(rules(cluster)).containsExactly("1 farm watching 40");
+            assertThat(cluster.node(1).get("/v1/tokens").text()).contains("\"suspended\":true");
+            assertThat(cluster.node(1).post("/v1/restored-tokens/accept", Map.of()).status()).isEqualTo(200);
             assertThat(whoami(cluster, "books")).isEqualTo(200);
             assertThat(duplicates(cluster, "second", 600)).isEqualTo(600);
             assertTheWaitingVoidAndTheRuleStillHold(cluster);

@@ -62,7 +62,7 @@ public final class TokenCommand {
                             token.get("role").stringValue(),
                             orDash(token.get("advertiser_id")),
                             token.get("created_at").stringValue(),
-                            orDash(token.get("revoked_at")));
+                            token.path("suspended").asBoolean(false) ? "suspended" : orDash(token.get("revoked_at")));
                 }
             });
         }
@@ -80,6 +80,15 @@ public final class TokenCommand {
             JsonNode revoked = client.delete(path);
             output.report(revoked, _ -> output.line("revoked %s", name));
             warnOfUnreached(revoked, output);
+        }
+    }
+
+    @Command(name = "accept", description = "After a restore: let the backup's tokens work again. First revoke any that were revoked after it.")
+    void accept(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+        try (ClickLedgerClient client = cluster.client().open()) {
+            JsonNode accepted = client.postRepeatable("/v1/restored-tokens/accept", Map.of());
+            output.report(accepted, _ -> output.line("no token is suspended any more"));
+            warnOfUnreached(accepted, output);
         }
     }
 

@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.core.tokens.TokenTable;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -72,7 +73,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         return restore;
     }
 
-    /** The names of the tokens that work in the new cluster, whatever became of them after the snapshot. */
+    /** The names of the tokens that worked at the snapshot. The new cluster suspends them. */
     public List<String> workingTokens() {
         return tokenNames(snapshot, false);
     }
@@ -182,6 +183,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
     private byte[] controlState() {
         return ControlReplica.edit(snapshot.of(ShardId.CONTROL), concerns -> {
             concerns.remove(RosterKeeper.NAME);
+            concerns.computeIfPresent(ControlReplica.TOKENS, (_, saved) -> TokenTable.restored(saved));
             concerns.put(GapKeeper.NAME, GapKeeper.restored(concerns.get(GapKeeper.NAME), snapshot));
         });
     }

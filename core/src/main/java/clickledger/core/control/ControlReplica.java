@@ -39,7 +39,7 @@ public final class ControlReplica implements Replica {
 
     static final String PERIODS = "periods";
     static final String RULES = "rules";
-    static final String TOKENS = "tokens";
+    public static final String TOKENS = "tokens";
 
     /** Such an entry changes nothing, but a checkpoint follows it at once. */
     private static final String NO_CONCERN = "";

@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.Since;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
@@ -37,8 +38,13 @@ public final class TokenRequests {
     @Format("tokens.list-tokens")
     public record ListTokens(String afterName, int limit) implements Request<Tokens> {}
 
+    /** @param suspended the names of those that wait for {@link AcceptRestored}, or null if none does */
     @Format("tokens")
-    public record Tokens(List<Token> tokens, boolean more) {}
+    public record Tokens(List<Token> tokens, boolean more, @Since(3) @Nullable List<String> suspended) {}
+
+    /** Lets the tokens that a restore has suspended work again, unless they have been revoked. */
+    @Format(value = "tokens.accept-restored", since = 3)
+    public record AcceptRestored(String by) implements Request<Done> {}
 
     /**
      * The tokens that changed after a version of the table, for a node's cache. The empty table has version 0.
@@ -48,7 +54,15 @@ public final class TokenRequests {
     @Format("tokens.read-changes")
     public record ReadChanges(long afterVersion, boolean linearizable) implements Request<Changes> {}
 
-    /** Whoever applies these is at {@code version}. */
+    /**
+     * Whoever applies these is at {@code version}.
+     *
+     * @param suspendedThrough tokens that were created up to this version are suspended. It only ever falls, to 0
+     */
     @Format("tokens.changes")
-    public record Changes(List<Token> tokens, long version, boolean more) {}
+    public record Changes(List<Token> tokens, long version, boolean more, @Since(3) long suspendedThrough) {
+        public Changes(List<Token> tokens, long version, boolean more) {
+            this(tokens, version, more, 0);
+        }
+    }
 }

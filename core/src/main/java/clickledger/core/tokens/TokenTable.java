@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import clickledger.core.tokens.TokenRequests.AcceptRestored;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
@@ -49,6 +50,12 @@ public final class TokenTable implements Concern {
     private final NavigableMap<String, Token> byName = new TreeMap<>();
     private final Set<String> workingOperators = new HashSet<>();
 
+    /** The names of the tokens that a restore has brought, until an operator accepts or revokes them. */
+    private final Set<String> suspended = new HashSet<>();
+
+    /** How many changes that restore brought, or 0 once they are accepted. */
+    private int suspendedThrough;
+
     /** They hold the first of the changes. */
     private List<FileRef> volumes = List.of();
 
@@ -69,9 +76,12 @@ public final class TokenTable implements Concern {
     record Revoked(
             String name, Token.Act act, @Since(1) @Nullable String adminSha256) implements Entry {}
 
+    @Format(value = "tokens.log.accepted", since = 3)
+    record Accepted(Token.Act act) implements Entry {}
+
     /** @param changes those that follow the volumes, which are null if there are none */
     @Format("tokens.checkpoint")
-    record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes) {}
+    record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes, @Since(3) int suspendedThrough) {}
 
     public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs, long heapBytes) {
         this.control = control;
@@ -81,8 +91,16 @@ public final class TokenTable implements Concern {
             State state = Wire.decode(saved, State.class);
             volumes = Objects.requireNonNullElse(state.volumes(), List.of());
             mayFile = !volumes.isEmpty();
+            suspendedThrough = state.suspendedThrough();
             changesIn(state, _ -> control.replica().files()).forEach(this::put);
         }
+    }
+
+    /** The state after a restore. Any of its tokens may have been revoked since the backup, so all are suspended. */
+    public static byte[] restored(byte[] saved) {
+        State state = Wire.decode(saved, State.class);
+        int filed = state.volumes() == null ? 0 : state.volumes().size() * TokenVolumes.CHANGES;
+        return Wire.encode(new State(state.volumes(), state.changes(), filed + state.changes().size()));
     }
 
     /** The changes of a saved state, in order. {@code holding} gives a store that has one of its files. */
@@ -121,6 +139,7 @@ public final class TokenTable implements Concern {
         return switch ((Entry) entry) {
             case Created created -> create(created);
             case Revoked revoked -> revoke(revoked);
+            case Accepted _ -> accept();
         };
     }
 
@@ -157,8 +176,8 @@ public final class TokenTable implements Concern {
         return List.copyOf(changes.subList(volumes.size() * TokenVolumes.CHANGES, changes.size()));
     }
 
-    private static byte[] encode(List<FileRef> volumes, List<Token> unfiled) {
-        return Wire.encode(new State(volumes.isEmpty() ? null : volumes, unfiled));
+    private byte[] encode(List<FileRef> filed, List<Token> unfiled) {
+        return Wire.encode(new State(filed.isEmpty() ? null : filed, unfiled, suspendedThrough));
     }
 
     @Override
@@ -171,6 +190,9 @@ public final class TokenTable implements Concern {
                         .thenCompose(entry -> entry.isPresent()
                                 ? control.propose(entry.get()).thenApply(_ -> Done.DONE)
                                 : CompletableFuture.completedFuture(Done.DONE)));
+            case AcceptRestored accept ->
+                control.read(() -> suspendedThrough > 0)
+                        .thenCompose(waits -> waits ? log(accept.by(), Accepted::new) : CompletableFuture.completedFuture(Done.DONE));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
                 read.linearizable()
@@ -245,7 +267,7 @@ public final class TokenTable implements Concern {
 
     private boolean isLastOperator(String name, String adminSha256) {
         return Stream.concat(
-                        workingOperators.stream(),
+                        workingOperators.stream().filter(operator -> !suspended.contains(operator)),
                         Stream.of(admin(adminSha256))
                                 .filter(admin -> admin.revoked() == null)
                                 .map(Token::name))
@@ -303,8 +325,19 @@ public final class TokenTable implements Concern {
         return known.revoked() == null ? put(known.revokedBy(entry.act())) : known;
     }
 
+    private Done accept() {
+        suspendedThrough = 0;
+        suspended.clear();
+        return Done.DONE;
+    }
+
     private Token put(Token token) {
         changes.add(token);
+        if (token.revoked() == null && changes.size() <= suspendedThrough) {
+            suspended.add(token.name());
+        } else {
+            suspended.remove(token.name());
+        }
         byName.put(token.name(), token);
         if (token.role() == Role.OPERATOR && token.revoked() == null) {
             workingOperators.add(token.name());
@@ -318,14 +351,15 @@ public final class TokenTable implements Concern {
         List<Token> page = byName.tailMap(request.afterName(), false).values().stream()
                 .limit(request.limit())
                 .toList();
+        List<String> waiting = page.stream().map(Token::name).filter(suspended::contains).toList();
         return new Tokens(
-                page, !page.isEmpty() && byName.higherKey(page.getLast().name()) != null);
+                page, !page.isEmpty() && byName.higherKey(page.getLast().name()) != null, waiting.isEmpty() ? null : waiting);
     }
 
     /** A replica that is behind the asker has nothing for it. */
     private Changes changesAfter(long version) {
         int from = Math.clamp(version, 0, changes.size());
         int to = Math.min(changes.size(), from + CHANGES_PER_PAGE);
-        return new Changes(List.copyOf(changes.subList(from, to)), Math.max(version, to), to < changes.size());
+        return new Changes(List.copyOf(changes.subList(from, to)), Math.max(version, to), to < changes.size(), suspendedThrough);
     }
 }

@@ -34,6 +34,9 @@ final class TokenCopy {
     final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
     final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
 
+    /** What a restore has brought, until an operator accepts it. */
+    final Map<ByteBuffer, Token> suspended = new ConcurrentHashMap<>();
+
     /** Their names by the hashes of their tokens. Used by the worker alone. */
     final SortedMap<String, String> operators = new TreeMap<>();
 
@@ -42,6 +45,7 @@ final class TokenCopy {
 
     private volatile Place place = new Place(0, null);
     private volatile boolean loaded;
+    private long suspendedThrough = Long.MAX_VALUE;
 
     TokenCopy(long believedFrom) {
         this.believedFrom = believedFrom;
@@ -68,15 +72,33 @@ final class TokenCopy {
         }
         List<Token> tokens = changes.tokens();
         int unseen = Math.clamp(changes.version() - place.version(), 0, tokens.size());
-        tokens.subList(tokens.size() - unseen, tokens.size()).forEach(this::put);
+        // Tokens may have been revoked just before the acceptance, so that counts only with the last page.
+        if (changes.suspendedThrough() > 0 || !changes.more() || suspended.isEmpty()) {
+            suspendedThrough = Math.min(suspendedThrough, changes.suspendedThrough());
+        }
+        long version = changes.version() - unseen;
+        for (Token token : tokens.subList(tokens.size() - unseen, tokens.size())) {
+            if (++version <= suspendedThrough && token.revoked() == null) {
+                suspended.put(hashOf(token), token);
+            } else {
+                put(token);
+            }
+        }
+        if (suspendedThrough == 0) {
+            suspended.values().forEach(this::put);
+        }
         if (unseen > 0) {
             place = new Place(changes.version(), tokens.getLast());
         }
         return true;
     }
 
+    private static ByteBuffer hashOf(Token token) {
+        return ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
+    }
+
     private void put(Token token) {
-        ByteBuffer hash = ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
+        ByteBuffer hash = hashOf(token);
         if (token.revoked() == null) {
             callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
             if (token.role() == Role.OPERATOR) {
@@ -87,5 +109,6 @@ final class TokenCopy {
             callers.remove(hash);
             operators.remove(token.sha256());
         }
+        suspended.remove(hash);
     }
 }

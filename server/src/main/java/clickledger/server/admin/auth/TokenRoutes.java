@@ -38,9 +38,10 @@ public final class TokenRoutes {
             Instant createdAt,
             String createdBy,
             @Nullable Instant revokedAt,
-            @Nullable String revokedBy) {
+            @Nullable String revokedBy,
+            boolean suspended) {
 
-        static TokenInfo of(Token token) {
+        static TokenInfo of(Token token, boolean suspended) {
             Token.Act revoked = token.revoked();
             return new TokenInfo(
                     token.name(),
@@ -49,7 +50,7 @@ public final class TokenRoutes {
                     Instant.ofEpochMilli(token.created().atMs()),
                     token.created().by(),
                     revoked == null ? null : Instant.ofEpochMilli(revoked.atMs()),
-                    revoked == null ? null : revoked.by());
+                    revoked == null ? null : revoked.by(), suspended);
         }
     }
 
@@ -57,6 +58,8 @@ public final class TokenRoutes {
     record CreatedToken(String token, @JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
 
     record RevokedToken(@JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
+
+    record AcceptedTokens(List<Integer> unreachedNodes) {}
 
     record Tokens(List<TokenInfo> tokens, @Nullable String nextCursor) {}
 
@@ -92,6 +95,9 @@ public final class TokenRoutes {
                 Route.delete("/v1/tokens/{name}", "Revoke a token for good")
                         .audited()
                         .json(RevokedToken.class, this::revoke),
+                Route.post("/v1/restored-tokens/accept", "Let the tokens that a restore has suspended work again")
+                        .audited()
+                        .json(AcceptedTokens.class, this::acceptRestored),
                 Route.get("/v1/whoami", "The name and role of the caller's token")
                         .allow(Role.values())
                         .json(Identity.class, call -> CompletableFuture.completedFuture(identity(call.caller()))));
@@ -116,7 +122,7 @@ public final class TokenRoutes {
                 name, role, advertiserId, sha256, call.caller().name());
         return node.ask(ShardId.CONTROL, create)
                 .thenCompose(token -> tellOrOutlastAllNodes()
-                        .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token), unreached)));
+                        .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token, false), unreached)));
     }
 
     /** A sender gives up on 401, so nobody gets the secret while a node that missed it would give that answer. */
@@ -135,7 +141,7 @@ public final class TokenRoutes {
                         ShardId.CONTROL,
                         new TokenRequests.Revoke(name, call.caller().name(), adminSha256))
                 .thenCompose(token ->
-                        tellAllNodes().thenApply(unreached -> new RevokedToken(TokenInfo.of(token), unreached)));
+                        tellAllNodes().thenApply(unreached -> new RevokedToken(TokenInfo.of(token, false), unreached)));
     }
 
     private CompletableFuture<Tokens> list(Call call) {
@@ -144,14 +150,25 @@ public final class TokenRoutes {
                         ShardId.CONTROL,
                         new TokenRequests.ListTokens(cursor == null ? "" : cursor.afterName(), call.limit()))
                 .thenApply(page -> new Tokens(
-                        page.tokens().stream()
-                                .filter(this::isOfThisCluster)
-                                .map(TokenInfo::of)
-                                .toList(),
+                        infos(page),
                         page.more()
                                 ? Cursors.encode(
                                         new TokenCursor(page.tokens().getLast().name()))
                                 : null));
+    }
+
+    private List<TokenInfo> infos(TokenRequests.Tokens page) {
+        Set<String> suspended = page.suspended() == null ? Set.of() : Set.copyOf(page.suspended());
+        return page.tokens().stream()
+                .filter(this::isOfThisCluster)
+                .map(token -> TokenInfo.of(token, suspended.contains(token.name())))
+                .toList();
+    }
+
+    private CompletableFuture<AcceptedTokens> acceptRestored(Call call) {
+        return node.ask(ShardId.CONTROL, new TokenRequests.AcceptRestored(call.caller().name()))
+                .thenCompose(_ -> tellAllNodes())
+                .thenApply(AcceptedTokens::new);
     }
 
     /** A restore brings a new admin token, so the old one's revocation says nothing. */

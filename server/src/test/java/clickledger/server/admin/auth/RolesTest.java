@@ -89,6 +89,7 @@ class RolesTest {
             POST /v1/tokens: operator
             GET /v1/tokens: operator
             DELETE /v1/tokens/{name}: operator
+            POST /v1/restored-tokens/accept: operator
             GET /health/ready: anyone
             GET /metrics: anyone
             GET /openapi.json: anyone

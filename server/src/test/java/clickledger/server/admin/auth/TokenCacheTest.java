@@ -268,6 +268,32 @@ class TokenCacheTest {
         assertThatThrownBy(() -> cache.identifyToDiagnose(secret)).isInstanceOf(Problem.class);
     }
 
+    @Test
+    void aRestoredTokenWorksOnlyOnceItIsAcceptedWhateverComesLate() {
+        Changes restored = new Changes(List.of(token(null)), 1, false, 1);
+        shards.on(ReadChanges.class, (_, _) -> restored);
+        cache.refresh().join();
+        assertCannotTell(SECRET);
+        assertThatThrownBy(() -> cache.identifyToDiagnose(SECRET)).hasMessageContaining("token accept");
+
+        leaderHas(token(null));
+        cache.refresh().join();
+        shards.on(ReadChanges.class, (_, _) -> restored);
+        cache.refresh().join();
+
+        assertThat(cache.identify(SECRET).name()).isEqualTo("edge");
+    }
+
+    @Test
+    void anAcceptanceRevivesNoTokenWhoseRevocationIsOnALaterPage() {
+        TokenCopy copy = new TokenCopy(0);
+        copy.apply(copy.place(), new Changes(List.of(token(null)), 1, false, 1));
+
+        copy.apply(copy.place(), new Changes(List.of(token(null), revokedAdmin("other")), 2, true, 0));
+
+        assertThat(copy.callers).isEmpty();
+    }
+
     private void leaderHas(Token... changes) {
         shards.on(ReadChanges.class, (_, _) -> new Changes(List.of(changes), changes.length, false));
     }
