@@ -1,10 +1,11 @@
-# Prometheus alert rules for one cluster, scraped as the job "clickledger". Each has a section in docs/runbooks.md.
+# Prometheus alert rules. Scrape each cluster as a job of its own, whose name starts with "clickledger".
+# Each alert has a section in docs/runbooks.md.
 groups:
   - name: clickledger
     rules:
       # The other alerts need a node to report. Targets that have vanished from discovery count as down for a day.
       - alert: ClusterDown
-        expr: (max(up{job="clickledger"}) or 0 * max(max_over_time(up{job="clickledger"}[1d]))) == 0
+        expr: (max by (job) (up{job=~"clickledger.*"}) or 0 * max by (job) (max_over_time(up{job=~"clickledger.*"}[1d]))) == 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -12,7 +13,7 @@ groups:
           runbook: docs/runbooks.md#clusterdown
 
       - alert: ShardHasNoLeader
-        expr: max by (shard) (clickledger_shard_has_leader) == 0
+        expr: max by (job, shard) (clickledger_shard_has_leader) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -21,18 +22,18 @@ groups:
 
       - alert: WritesRefused
         expr: |
-          sum(rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code=~"429|5.."}[2m]))
-            / sum(rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks"}[2m])) > 0.05
+          sum by (job) (rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code!~"2..|422"}[2m]))
+            / sum by (job) (rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks"}[2m])) > 0.05
         for: 3m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the requests with clicks must be sent again."
+          summary: "{{ $value | humanizePercentage }} of the requests with clicks are refused."
           runbook: docs/runbooks.md#writesrefused
 
       - alert: ConfirmationsSlow
         expr: |
           histogram_quantile(0.99,
-            sum by (le) (rate(clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks"}[5m]))) > 0.25
+            sum by (job, le) (rate(clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks"}[5m]))) > 0.25
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -41,16 +42,26 @@ groups:
 
       - alert: ClicksRejected
         expr: |
-          sum(rate(clickledger_gateway_attempts_total{result=~"invalid|too_old|in_future"}[5m]))
-            / sum(rate(clickledger_gateway_attempts_total[5m])) > 0.01
+          sum by (job) (rate(clickledger_gateway_attempts_total{result=~"invalid|too_old|in_future"}[5m]))
+            / sum by (job) (rate(clickledger_gateway_attempts_total[5m])) > 0.01
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the attempts are rejected, and will not be billed."
           runbook: docs/runbooks.md#clicksrejected
 
+      - alert: MostClicksRejected
+        expr: |
+          sum by (job) (rate(clickledger_gateway_attempts_total{result=~"invalid|too_old|in_future"}[5m]))
+            / sum by (job) (rate(clickledger_gateway_attempts_total[5m])) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the attempts are rejected, and will not be billed."
+          runbook: docs/runbooks.md#mostclicksrejected
+
       - alert: NodeDown
-        expr: up{job="clickledger"} == 0
+        expr: up{job=~"clickledger.*"} == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -60,9 +71,9 @@ groups:
       # The second line catches a voter that has gone. It compares with a number that held for an hour, as a move's doesn't.
       - alert: ShardLacksReplicas
         expr: |
-          max by (shard) (clickledger_shard_serving_voters) < max by (shard) (clickledger_shard_voters)
-            or max by (shard) (clickledger_shard_serving_voters)
-              < max_over_time(min_over_time(max by (shard) (clickledger_shard_voters)[1h:1m])[1h:1m])
+          max by (job, shard) (clickledger_shard_serving_voters) < max by (job, shard) (clickledger_shard_voters)
+            or max by (job, shard) (clickledger_shard_serving_voters)
+              < max_over_time(min_over_time(max by (job, shard) (clickledger_shard_voters)[1h:1m])[1h:1m])
         for: 15m
         labels: {severity: page}
         annotations:
@@ -70,7 +81,7 @@ groups:
           runbook: docs/runbooks.md#shardlacksreplicas
 
       - alert: ElectionsFrequent
-        expr: max by (shard) (changes(clickledger_replica_term[15m])) > 5
+        expr: max by (job, shard) (changes(clickledger_replica_term[15m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.shard }} keeps holding elections."
@@ -84,7 +95,7 @@ groups:
           runbook: docs/runbooks.md#replicafailing
 
       - alert: WatermarkLagging
-        expr: scalar(max(clickledger_cluster_timestamp_seconds)) - max by (shard) (clickledger_ledger_watermark_timestamp_seconds) > 90
+        expr: max by (job) (clickledger_cluster_timestamp_seconds) - on (job) group_right max by (job, shard) (clickledger_ledger_watermark_timestamp_seconds) > 90
         for: 2m
         labels: {severity: page}
         annotations:
@@ -92,14 +103,14 @@ groups:
           runbook: docs/runbooks.md#watermarklagging
 
       - alert: OutboxFilling
-        expr: max by (shard) (clickledger_shard_outbox_bytes) > 2^30
+        expr: max by (job, shard) (clickledger_shard_outbox_bytes) > 2^30
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.shard }} holds {{ $value | humanize1024 }}B for ledger shards, and refuses clicks at 4 GiB."
           runbook: docs/runbooks.md#outboxfilling
 
       - alert: ArchiveBehind
-        expr: min by (shard) (clickledger_shard_unarchived_segments) > 8
+        expr: min by (job, shard) (clickledger_shard_unarchived_segments) > 8
         for: 5m
         labels: {severity: page}
         annotations:
@@ -107,7 +118,7 @@ groups:
           runbook: docs/runbooks.md#archivebehind
 
       - alert: SealLate
-        expr: max(clickledger_seal_delay_seconds) > 1800
+        expr: max by (job) (clickledger_seal_delay_seconds) > 1800
         labels: {severity: ticket}
         annotations:
           summary: "A period is {{ $value | humanizeDuration }} past its cut, and not sealed."

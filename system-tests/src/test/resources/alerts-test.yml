@@ -124,3 +124,31 @@ tests:
       - {series: 'clickledger_shard_serving_voters{shard="s", instance="new"}', values: _x5 4x9 3x45}
     alert_rule_test:
       - {alertname: ShardLacksReplicas, eval_time: 45m, exp_alerts: []}
+  - name: a healthy second cluster hides nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="clickledger"}', values: 1x30}
+      - {series: 'up{job="clickledger-eu"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{job="clickledger", shard="s"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{job="staging", shard="s"}', values: 1x30}
+      - {series: 'clickledger_gateway_attempts_total{job="clickledger", result="invalid"}', values: 0+10x30}
+      - {series: 'clickledger_gateway_attempts_total{job="staging", result="accepted"}', values: 0+9000x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ClusterDown", job="clickledger-eu"}', value: 1}
+          - {labels: '{alertname="ShardHasNoLeader", job="clickledger"}', value: 1}
+          - {labels: '{alertname="MostClicksRejected", job="clickledger"}', value: 1}
+  - name: writes that are refused for the sender's own fault page too
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_http_request_duration_seconds_count{job="a", method="POST", route="/v1/clicks", code="401"}', values: 0+10x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{job="b", method="POST", route="/v1/clicks", code="413"}', values: 0+10x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{job="c", method="POST", route="/v1/clicks", code="422"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="WritesRefused", job="a"}', value: 1}
+          - {labels: '{alertname="WritesRefused", job="b"}', value: 1}

@@ -39,6 +39,15 @@ public final class ApiException extends RuntimeException {
         return status;
     }
 
+    /** Whether the same request may succeed later: nobody answered, or a node or a proxy could not serve it now. */
+    public boolean isTemporary() {
+        return status == 0 || isTemporary(status);
+    }
+
+    static boolean isTemporary(int status) {
+        return status >= 500 || status == 429 || status == 408;
+    }
+
     /** The {@code code} of the problem document, such as {@code not_found}. A proxy's error page has none. */
     public @Nullable String code() {
         return code;

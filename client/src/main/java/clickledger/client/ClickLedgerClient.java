@@ -146,7 +146,7 @@ public final class ClickLedgerClient implements AutoCloseable {
         return call("GET", path, null, true).thenApply(ClickLedgerClient::parse);
     }
 
-    /** The elements of a paged list, such as {@code list("/v1/periods", "periods")}. Pages are fetched on demand. */
+    /** The elements of a paged list, such as {@code list("/v1/periods", "periods")}. Pages are fetched on demand. The feed ends where it has caught up. */
     public Stream<JsonNode> list(String path, String field) {
         return Stream.iterate(get(path), Objects::nonNull, page -> nextPage(path, page))
                 .flatMap(page -> page.required(field).valueStream());
@@ -154,7 +154,7 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     private @Nullable JsonNode nextPage(String path, JsonNode page) {
         String cursor = page.path("next_cursor").stringValue(null);
-        if (cursor == null) {
+        if (cursor == null || page.path("caught_up").asBoolean(false)) {
             return null;
         }
         return get(path + (path.contains("?") ? "&" : "?") + "cursor=" + URLEncoder.encode(cursor, UTF_8));

@@ -145,7 +145,7 @@ final class Delivery extends Retried<BatchResult> {
 
     private void read(Response response) {
         int status = response.status();
-        boolean mayPass = status >= 500 || status == 429 || status == 408;
+        boolean mayPass = ApiException.isTemporary(status);
         JsonNode answer = ClientJson.readOrMissing(response.body());
         JsonNode results = answer.path("results");
         JsonNode accepted = answer.path("accepted");

@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -165,7 +166,7 @@ class ProxyAnswersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {502, 504})
+    @ValueSource(ints = {502, 504, 521, 530})
     void aProxyWhoseNodeIsDownIsPassedOver(int status) throws IOException {
         Answer down = new Answer(status, "<html>Bad Gateway");
         try (StubNode proxy = StubNode.answering(down);
@@ -177,6 +178,20 @@ class ProxyAnswersTest {
                 assertThat(client.request(method, "/v1/tokens", null).status()).isEqualTo(200);
             }
             assertThat(healthy.received).hasSize(4);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"408,true", "429,true", "500,true", "521,true", "401,false", "404,false", "200,false"})
+    void onlyAFailureThatMayPassIsTemporary(int status, boolean temporary) {
+        assertThat(new ApiException(status, "").isTemporary()).isEqualTo(temporary);
+    }
+
+    @Test
+    void aListOfTheFeedEndsWhereItHasCaughtUp() throws IOException {
+        try (ServerSocket node = serve(_ -> ok("", "{\"entries\":[1],\"next_cursor\":\"c\",\"caught_up\":true}"));
+                ClickLedgerClient client = to(node)) {
+            assertThat(client.list("/v1/feed", "entries").limit(5)).hasSize(1);
         }
     }
 

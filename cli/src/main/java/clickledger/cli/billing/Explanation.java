@@ -31,7 +31,7 @@ record Explanation(ClickLedgerClient client, int limit) {
         ObjectNode invoice = page(QueryString.of("/v1/periods/%s/invoices/%s", period, advertiser));
         return step(
                 "invoice",
-                Wording.invoice(invoice),
+                Wording.invoice(invoice, Wording.currencyDigits(client)),
                 invoice,
                 "lines",
                 line -> depth == 1
@@ -108,7 +108,7 @@ record Explanation(ClickLedgerClient client, int limit) {
                         : ", which has no invoice for it yet");
         List<Step> parts = List.of(
                 Step.leaf("entry", entry.isNull() ? noEntry : Wording.entry(entry), entry),
-                Step.leaf("invoice", invoice.isNull() ? noInvoice : Wording.invoice(invoice), invoice));
+                Step.leaf("invoice", invoice.isNull() ? noInvoice : Wording.invoice(invoice, Wording.currencyDigits(client)), invoice));
         return new Step("cause", Wording.cause(change.get("cause")), change.get("cause"), parts, false);
     }
 

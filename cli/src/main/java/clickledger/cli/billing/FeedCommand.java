@@ -8,7 +8,6 @@ import clickledger.server.billing.FeedCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,9 +25,6 @@ import tools.jackson.databind.JsonNode;
 public final class FeedCommand implements Callable<Integer> {
     static final int PAGE_ENTRIES = 10_000;
     private static final Duration PAUSE = Duration.ofSeconds(2);
-
-    /** Of no answer at all, of a node that is overloaded or can't serve now, and of a proxy that has no node. */
-    private static final Set<Integer> PASSING_STATUSES = Set.of(0, 429, 502, 503, 504);
 
     @Parameters(paramLabel = "FILE", description = "The entries. FILE.cursor says where to go on.")
     private Path path;
@@ -74,7 +70,7 @@ public final class FeedCommand implements Callable<Integer> {
                 hasHadPage = true;
                 return page;
             } catch (ApiException failure) {
-                if (!follow || !hasHadPage || !PASSING_STATUSES.contains(failure.status())) {
+                if (!follow || !hasHadPage || !failure.isTemporary()) {
                     throw failure;
                 }
                 if (isFirstTry) {

@@ -52,7 +52,7 @@ public final class InvoiceCommand {
                     .addAll(client.list(query.with("limit", 10_000).text(), "lines")
                             .toList());
             output.report(invoice, _ -> {
-                output.line("%s", Wording.invoice(invoice));
+                output.line("%s", Wording.invoice(invoice, Wording.currencyDigits(client)));
                 invoice.get("lines").forEach(line -> output.line("  %s", Wording.line(line)));
             });
         }
@@ -91,7 +91,7 @@ public final class InvoiceCommand {
                     .toList();
             output.report(
                     Map.of("invoices", invoices),
-                    _ -> invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice))));
+                    _ -> { int digits = Wording.currencyDigits(client); invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice, digits))); });
         }
     }
 

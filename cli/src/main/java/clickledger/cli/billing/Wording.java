@@ -1,8 +1,8 @@
 package clickledger.cli.billing;
 
+import clickledger.client.ClickLedgerClient;
 import clickledger.server.http.Money;
 import java.math.BigDecimal;
-import java.util.Currency;
 import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
@@ -28,11 +28,16 @@ public final class Wording {
                 money(total, "cost_micros"));
     }
 
-    static String invoice(JsonNode invoice) {
+    /** The cluster's own, which were fixed when it was created. This Java's table of currencies may differ. */
+    static int currencyDigits(ClickLedgerClient client) {
+        return client.get("/v1/status").required("billing").required("currency_digits").intValue();
+    }
+
+    static String invoice(JsonNode invoice, int currencyDigits) {
         String currency = text(invoice, "currency");
         BigDecimal due = new BigDecimal(
                 invoice.get("amount_due").bigIntegerValue(),
-                Currency.getInstance(currency).getDefaultFractionDigits());
+                currencyDigits);
         return "invoice %s of %s for advertiser %s: %s; due %s %s; series %s"
                 .formatted(
                         text(invoice, "number"),

@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,17 @@ class DownloadsTest {
         assertThat(run(command)).isOne();
         assertThat(out).hasToString("");
         assertThat(err.toString()).contains("any proxy on the way").hasLineCount(1);
+    }
+
+    @Test
+    void anAmountHasTheClustersDecimalsAndNotThisJavas() {
+        serve("/v1/status", "application/json", """
+                {"billing": {"currency_digits": 3}}""");
+        serve("/v1/advertisers/17/invoices", "application/json", """
+                {"invoices": [{"currency": "USD", "clicks": 1, "voided": 0, "cost_micros": 2501000, "amount_due": 2501}]}""");
+
+        assertThat(run("invoice list 17")).as(err.toString()).isZero();
+        assertThat(out.toString()).contains("due 2.501 USD");
     }
 
     @ParameterizedTest

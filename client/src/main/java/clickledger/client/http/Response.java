@@ -12,7 +12,8 @@ public record Response(int status, String mediaType, long retryAfterMs, byte[] b
         return status == 503 || isProxyWithoutNode();
     }
 
+    /** Edge networks have codes of their own for it, from 520 on. */
     boolean isProxyWithoutNode() {
-        return status == 502 || status == 504;
+        return status == 502 || status == 504 || status >= 520;
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cluster.config;
 
+import java.nio.channels.FileChannel;
 import clickledger.core.model.ClusterSpec;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.Durable;
@@ -71,10 +72,11 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
         } catch (IOException _) {
             throw new ConfigException(unusable + "which this user cannot create or write to");
         }
-        try {
-            DirectFile.openToRead(probe).close();
-        } catch (IOException _) {
-            throw new ConfigException(unusable + "whose file system has no direct I/O; use one such as ext4 or XFS");
+        try (FileChannel file = DirectFile.openToRead(probe)) {
+            // It writes nothing, since a node must start on a full disk too.
+            DirectFile.read(file, DirectFile.blockBytes(dataDir()), 0, 1);
+        } catch (IOException e) {
+            throw new ConfigException(unusable + "whose file system has no direct I/O that a node can use (" + e.getMessage() + "); use one such as ext4 or XFS");
         } finally {
             Files.delete(probe);
         }

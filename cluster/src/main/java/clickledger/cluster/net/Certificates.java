@@ -78,11 +78,10 @@ public final class Certificates {
         return SslContextBuilder.forServer(certificate, key).build();
     }
 
-    public static @Nullable X509Certificate shownToClients(NodeConfig config) throws IOException {
+    /** The node's own certificate, and then its issuers'. Empty if it serves no TLS. */
+    public static List<X509Certificate> shownToClients(NodeConfig config) throws IOException {
         return servesTls(config)
-                ? read(file(config, config.settings().get(Setting.HTTP_CERTIFICATE)))
-                        .getFirst()
-                : null;
+                ? read(file(config, config.settings().get(Setting.HTTP_CERTIFICATE))) : List.of();
     }
 
     private static boolean servesTls(NodeConfig config) {

@@ -50,7 +50,14 @@ public final class DirectFile extends OutputStream {
 
     /** What offsets, lengths and addresses must be multiples of, for the files in a folder. */
     public static int blockBytes(Path folder) throws IOException {
-        return Math.clamp(Files.getFileStore(folder).getBlockSize(), 4096, PIECE_BYTES);
+        return alignment(Files.getFileStore(folder).getBlockSize());
+    }
+
+    static int alignment(long blockBytes) throws IOException {
+        if (blockBytes <= 0 || PIECE_BYTES % blockBytes != 0) {
+            throw new IOException("its blocks have " + blockBytes + " bytes, and must be a power of two up to 1 MiB");
+        }
+        return (int) Math.max(blockBytes, 4096);
     }
 
     public static FileChannel openToRead(Path path) throws IOException {

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import java.util.List;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
@@ -12,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells when the certificate that a node shows its clients is not valid. They hang up, so no request shows it. */
+/** Tells when a certificate that a node shows its clients is not valid. They hang up, so no request shows it. */
 public final class CertificateWatch {
     private static final Logger LOG = LoggerFactory.getLogger(CertificateWatch.class);
     private static final long INTERVAL_MS = 5000;
 
-    private final @Nullable X509Certificate certificate;
+    private final List<X509Certificate> chain;
     private final LongSupplier wallMs;
     private final NodeLoop loop;
     private boolean told;
@@ -30,16 +31,16 @@ public final class CertificateWatch {
     @Format(value = "certificate.read", since = 2)
     public record Read() implements Request<Report> {}
 
-    private CertificateWatch(@Nullable X509Certificate certificate, LongSupplier wallMs, NodeLoop loop) {
-        this.certificate = certificate;
+    private CertificateWatch(List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop) {
+        this.chain = chain;
         this.wallMs = wallMs;
         this.loop = loop;
     }
 
     /** The wall clock is the majority's, since this node's own may be wrong */
     public static void start(
-            @Nullable X509Certificate certificate, LongSupplier wallMs, NodeLoop loop, Transport transport) {
-        CertificateWatch watch = new CertificateWatch(certificate, wallMs, loop);
+            List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop, Transport transport) {
+        CertificateWatch watch = new CertificateWatch(chain, wallMs, loop);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(watch.problem())));
         loop.schedule(INTERVAL_MS, watch::check);
     }
@@ -54,10 +55,20 @@ public final class CertificateWatch {
     }
 
     private @Nullable String problem() {
-        if (certificate == null) {
-            return null;
+        return problem(chain, Instant.ofEpochMilli(wallMs.getAsLong()));
+    }
+
+    static @Nullable String problem(List<X509Certificate> chain, Instant now) {
+        for (X509Certificate certificate : chain) {
+            String problem = problem(certificate, now);
+            if (problem != null) {
+                return certificate.equals(chain.getFirst()) ? problem : "comes with that of " + certificate.getSubjectX500Principal() + ", which " + problem;
+            }
         }
-        Instant now = Instant.ofEpochMilli(wallMs.getAsLong());
+        return null;
+    }
+
+    private static @Nullable String problem(X509Certificate certificate, Instant now) {
         Instant from = certificate.getNotBefore().toInstant();
         Instant until = certificate.getNotAfter().toInstant();
         if (now.isAfter(until)) {
