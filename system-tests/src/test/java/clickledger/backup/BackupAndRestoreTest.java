@@ -123,11 +123,14 @@ class BackupAndRestoreTest {
             Api api = restored.node(1);
             assertThat(api.read("/v1/status").required("cluster_id").asString()).isNotEqualTo(oldClusterId);
             eventually()
-                    .untilAsserted(() -> assertThat(api.as(financeToken).get("/v1/whoami").text()).contains("503", "token accept"));
-            assertThat(clickledger("token list --dir", directory).succeeded().out()).containsPattern("leaked .* suspended");
-            clickledger("token revoke leaked --dir", directory).succeeded();
+                    .untilAsserted(() -> assertThat(
+                                    api.as(financeToken).get("/v1/whoami").text())
+                            .contains("503", "token accept"));
+            assertThat(clickledger("token list --dir", directory).succeeded().out())
+                    .containsPattern("books .* suspended");
             clickledger("token accept --dir", directory).succeeded();
-            assertThat(clickledger("token list --dir", directory).succeeded().out()).doesNotContain("suspended");
+            assertThat(clickledger("token list --dir", directory).succeeded().out())
+                    .doesNotContain("suspended");
             eventually()
                     .untilAsserted(() -> assertThat(read(api.as(financeToken))).isEqualTo(sealedAnswers));
 

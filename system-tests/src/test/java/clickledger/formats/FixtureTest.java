@@ -151,7 +151,10 @@ class FixtureTest {
             assertTheSealedDayIsUnchanged(cluster);
             assertThat(rules(cluster)).containsExactly("1 farm watching 40");
             assertThat(cluster.node(1).get("/v1/tokens").text()).contains("\"suspended\":true");
-            assertThat(cluster.node(1).post("/v1/restored-tokens/accept", Map.of()).status()).isEqualTo(200);
+            assertThat(cluster.node(1)
+                            .post("/v1/restored-tokens/accept", Map.of())
+                            .status())
+                    .isEqualTo(200);
             assertThat(whoami(cluster, "books")).isEqualTo(200);
             assertThat(duplicates(cluster, "second", 600)).isEqualTo(600);
             assertTheWaitingVoidAndTheRuleStillHold(cluster);

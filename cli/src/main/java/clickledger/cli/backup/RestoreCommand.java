@@ -92,7 +92,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 done.snapshot(), done.completeThrough());
         if (!done.workingTokens().isEmpty()) {
             output.line(
-                    "These tokens are suspended, since they may have been revoked after that time: %s. Revoke any that were, and then run: clickledger token accept", some(done.workingTokens()));
+                    "These tokens are suspended, since they may have been revoked after that time: %s. Revoke any that were, and then run: clickledger token accept",
+                    some(done.workingTokens()));
         }
         if (!done.revivedTokens().isEmpty()) {
             output.line(

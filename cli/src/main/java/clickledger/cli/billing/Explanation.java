@@ -93,10 +93,10 @@ record Explanation(ClickLedgerClient client, int limit) {
                         Wording.text(click, "window_start"),
                         Wording.text(click, "ad_id"),
                         Wording.text(click, "advertiser_id"));
-        return step("click", text, click, "changes", Explanation::change);
+        return step("click", text, click, "changes", this::change);
     }
 
-    private static Step change(JsonNode change) {
+    private Step change(JsonNode change) {
         JsonNode entry = change.get("entry");
         JsonNode invoice = change.get("invoice");
         String noEntry = change.get("published").booleanValue()
@@ -108,7 +108,10 @@ record Explanation(ClickLedgerClient client, int limit) {
                         : ", which has no invoice for it yet");
         List<Step> parts = List.of(
                 Step.leaf("entry", entry.isNull() ? noEntry : Wording.entry(entry), entry),
-                Step.leaf("invoice", invoice.isNull() ? noInvoice : Wording.invoice(invoice, Wording.currencyDigits(client)), invoice));
+                Step.leaf(
+                        "invoice",
+                        invoice.isNull() ? noInvoice : Wording.invoice(invoice, Wording.currencyDigits(client)),
+                        invoice));
         return new Step("cause", Wording.cause(change.get("cause")), change.get("cause"), parts, false);
     }
 

@@ -89,9 +89,10 @@ public final class InvoiceCommand {
                                     .text(),
                             "invoices")
                     .toList();
-            output.report(
-                    Map.of("invoices", invoices),
-                    _ -> { int digits = Wording.currencyDigits(client); invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice, digits))); });
+            output.report(Map.of("invoices", invoices), _ -> {
+                int digits = Wording.currencyDigits(client);
+                invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice, digits)));
+            });
         }
     }
 

@@ -30,14 +30,15 @@ public final class Wording {
 
     /** The cluster's own, which were fixed when it was created. This Java's table of currencies may differ. */
     static int currencyDigits(ClickLedgerClient client) {
-        return client.get("/v1/status").required("billing").required("currency_digits").intValue();
+        return client.get("/v1/status")
+                .required("billing")
+                .required("currency_digits")
+                .intValue();
     }
 
     static String invoice(JsonNode invoice, int currencyDigits) {
         String currency = text(invoice, "currency");
-        BigDecimal due = new BigDecimal(
-                invoice.get("amount_due").bigIntegerValue(),
-                currencyDigits);
+        BigDecimal due = new BigDecimal(invoice.get("amount_due").bigIntegerValue(), currencyDigits);
         return "invoice %s of %s for advertiser %s: %s; due %s %s; series %s"
                 .formatted(
                         text(invoice, "number"),

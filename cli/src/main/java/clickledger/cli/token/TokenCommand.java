@@ -83,7 +83,10 @@ public final class TokenCommand {
         }
     }
 
-    @Command(name = "accept", description = "After a restore: let the backup's tokens work again. First revoke any that were revoked after it.")
+    @Command(
+            name = "accept",
+            description =
+                    "After a restore: let the backup's tokens work again. First revoke any that were revoked after it.")
     void accept(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         try (ClickLedgerClient client = cluster.client().open()) {
             JsonNode accepted = client.postRepeatable("/v1/restored-tokens/accept", Map.of());

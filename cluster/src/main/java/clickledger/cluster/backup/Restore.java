@@ -1,6 +1,5 @@
 package clickledger.cluster.backup;
 
-import clickledger.core.tokens.TokenTable;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -22,6 +21,7 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.TokenTable;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.io.UncheckedIOException;

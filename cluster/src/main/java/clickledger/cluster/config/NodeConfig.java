@@ -1,6 +1,5 @@
 package clickledger.cluster.config;
 
-import java.nio.channels.FileChannel;
 import clickledger.core.model.ClusterSpec;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.Durable;
@@ -8,6 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -76,7 +76,8 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
             // It writes nothing, since a node must start on a full disk too.
             DirectFile.read(file, DirectFile.blockBytes(dataDir()), 0, 1);
         } catch (IOException e) {
-            throw new ConfigException(unusable + "whose file system has no direct I/O that a node can use (" + e.getMessage() + "); use one such as ext4 or XFS");
+            throw new ConfigException(unusable + "whose file system has no direct I/O that a node can use ("
+                    + e.getMessage() + "); use one such as ext4 or XFS");
         } finally {
             Files.delete(probe);
         }

@@ -80,8 +80,7 @@ public final class Certificates {
 
     /** The node's own certificate, and then its issuers'. Empty if it serves no TLS. */
     public static List<X509Certificate> shownToClients(NodeConfig config) throws IOException {
-        return servesTls(config)
-                ? read(file(config, config.settings().get(Setting.HTTP_CERTIFICATE))) : List.of();
+        return servesTls(config) ? read(file(config, config.settings().get(Setting.HTTP_CERTIFICATE))) : List.of();
     }
 
     private static boolean servesTls(NodeConfig config) {

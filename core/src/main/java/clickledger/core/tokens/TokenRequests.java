@@ -1,7 +1,7 @@
 package clickledger.core.tokens;
 
-import clickledger.core.io.Since;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import java.util.List;
@@ -38,9 +38,12 @@ public final class TokenRequests {
     @Format("tokens.list-tokens")
     public record ListTokens(String afterName, int limit) implements Request<Tokens> {}
 
-    /** @param suspended the names of those that wait for {@link AcceptRestored}, or null if none does */
+    /** A page. {@code suspended} names those that wait for {@link AcceptRestored}, and is null if none does. */
     @Format("tokens")
-    public record Tokens(List<Token> tokens, boolean more, @Since(3) @Nullable List<String> suspended) {}
+    public record Tokens(
+            List<Token> tokens,
+            boolean more,
+            @Since(3) @Nullable List<String> suspended) {}
 
     /** Lets the tokens that a restore has suspended work again, unless they have been revoked. */
     @Format(value = "tokens.accept-restored", since = 3)
@@ -60,7 +63,11 @@ public final class TokenRequests {
      * @param suspendedThrough tokens that were created up to this version are suspended. It only ever falls, to 0
      */
     @Format("tokens.changes")
-    public record Changes(List<Token> tokens, long version, boolean more, @Since(3) long suspendedThrough) {
+    public record Changes(
+            List<Token> tokens,
+            long version,
+            boolean more,
+            @Since(3) long suspendedThrough) {
         public Changes(List<Token> tokens, long version, boolean more) {
             this(tokens, version, more, 0);
         }

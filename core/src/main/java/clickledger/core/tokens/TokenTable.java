@@ -1,6 +1,5 @@
 package clickledger.core.tokens;
 
-import clickledger.core.tokens.TokenRequests.AcceptRestored;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
@@ -11,6 +10,7 @@ import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.tokens.TokenRequests.AcceptRestored;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.Create;
 import clickledger.core.tokens.TokenRequests.ListTokens;
@@ -81,7 +81,10 @@ public final class TokenTable implements Concern {
 
     /** @param changes those that follow the volumes, which are null if there are none */
     @Format("tokens.checkpoint")
-    record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes, @Since(3) int suspendedThrough) {}
+    record State(
+            @Since(2) @Nullable List<FileRef> volumes,
+            List<Token> changes,
+            @Since(3) int suspendedThrough) {}
 
     public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs, long heapBytes) {
         this.control = control;
@@ -100,7 +103,8 @@ public final class TokenTable implements Concern {
     public static byte[] restored(byte[] saved) {
         State state = Wire.decode(saved, State.class);
         int filed = state.volumes() == null ? 0 : state.volumes().size() * TokenVolumes.CHANGES;
-        return Wire.encode(new State(state.volumes(), state.changes(), filed + state.changes().size()));
+        return Wire.encode(new State(
+                state.volumes(), state.changes(), filed + state.changes().size()));
     }
 
     /** The changes of a saved state, in order. {@code holding} gives a store that has one of its files. */
@@ -192,7 +196,8 @@ public final class TokenTable implements Concern {
                                 : CompletableFuture.completedFuture(Done.DONE)));
             case AcceptRestored accept ->
                 control.read(() -> suspendedThrough > 0)
-                        .thenCompose(waits -> waits ? log(accept.by(), Accepted::new) : CompletableFuture.completedFuture(Done.DONE));
+                        .thenCompose(waits ->
+                                waits ? log(accept.by(), Accepted::new) : CompletableFuture.completedFuture(Done.DONE));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
                 read.linearizable()
@@ -351,15 +356,19 @@ public final class TokenTable implements Concern {
         List<Token> page = byName.tailMap(request.afterName(), false).values().stream()
                 .limit(request.limit())
                 .toList();
-        List<String> waiting = page.stream().map(Token::name).filter(suspended::contains).toList();
+        List<String> waiting =
+                page.stream().map(Token::name).filter(suspended::contains).toList();
         return new Tokens(
-                page, !page.isEmpty() && byName.higherKey(page.getLast().name()) != null, waiting.isEmpty() ? null : waiting);
+                page,
+                !page.isEmpty() && byName.higherKey(page.getLast().name()) != null,
+                waiting.isEmpty() ? null : waiting);
     }
 
     /** A replica that is behind the asker has nothing for it. */
     private Changes changesAfter(long version) {
         int from = Math.clamp(version, 0, changes.size());
         int to = Math.min(changes.size(), from + CHANGES_PER_PAGE);
-        return new Changes(List.copyOf(changes.subList(from, to)), Math.max(version, to), to < changes.size(), suspendedThrough);
+        return new Changes(
+                List.copyOf(changes.subList(from, to)), Math.max(version, to), to < changes.size(), suspendedThrough);
     }
 }

@@ -207,7 +207,8 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         boolean loaded = known.isLoaded();
         // It is 503, so that a sender keeps its clicks.
         if (loaded && known.suspended.containsKey(hash)) {
-            throw Problem.unavailable("this token comes from a restored backup, and is suspended until an operator runs: clickledger token accept");
+            throw Problem.unavailable(
+                    "this token comes from a restored backup, and is suspended until an operator runs: clickledger token accept");
         }
         Caller caller = loaded ? known.callers.get(hash) : null;
         // A sender gives up on 401 but retries on 503, so a token that may be new is not called wrong.

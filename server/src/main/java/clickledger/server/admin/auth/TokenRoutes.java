@@ -50,7 +50,8 @@ public final class TokenRoutes {
                     Instant.ofEpochMilli(token.created().atMs()),
                     token.created().by(),
                     revoked == null ? null : Instant.ofEpochMilli(revoked.atMs()),
-                    revoked == null ? null : revoked.by(), suspended);
+                    revoked == null ? null : revoked.by(),
+                    suspended);
         }
     }
 
@@ -166,7 +167,9 @@ public final class TokenRoutes {
     }
 
     private CompletableFuture<AcceptedTokens> acceptRestored(Call call) {
-        return node.ask(ShardId.CONTROL, new TokenRequests.AcceptRestored(call.caller().name()))
+        return node.ask(
+                        ShardId.CONTROL,
+                        new TokenRequests.AcceptRestored(call.caller().name()))
                 .thenCompose(_ -> tellAllNodes())
                 .thenApply(AcceptedTokens::new);
     }

@@ -1,12 +1,12 @@
 package clickledger.server.admin.health;
 
-import java.util.List;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +38,7 @@ public final class CertificateWatch {
     }
 
     /** The wall clock is the majority's, since this node's own may be wrong */
-    public static void start(
-            List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop, Transport transport) {
+    public static void start(List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop, Transport transport) {
         CertificateWatch watch = new CertificateWatch(chain, wallMs, loop);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(watch.problem())));
         loop.schedule(INTERVAL_MS, watch::check);
@@ -62,7 +61,9 @@ public final class CertificateWatch {
         for (X509Certificate certificate : chain) {
             String problem = problem(certificate, now);
             if (problem != null) {
-                return certificate.equals(chain.getFirst()) ? problem : "comes with that of " + certificate.getSubjectX500Principal() + ", which " + problem;
+                return certificate.equals(chain.getFirst())
+                        ? problem
+                        : "comes with that of " + certificate.getSubjectX500Principal() + ", which " + problem;
             }
         }
         return null;

@@ -6,18 +6,21 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Salvage;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests.AcceptRestored;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.Create;
 import clickledger.core.tokens.TokenRequests.ListTokens;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
+import clickledger.core.tokens.TokenTable;
 import clickledger.server.http.FakeCluster;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayList;
@@ -64,6 +67,27 @@ class TokenTableTest {
         assertThat(control.ask(OPS)).isEqualTo(first);
         assertThatThrownBy(() -> control.ask(new Create("ops", Role.OPERATOR, null, "another", "admin")))
                 .hasMessage("there is or was a token named ops");
+    }
+
+    @Test
+    void aRestoredOperatorIsSuspendedAcrossRestartsAndCannotStandInForTheAdmin() {
+        control.ask(OPS);
+        Checkpoint backup = control.checkpoint();
+        byte[] restored = ControlReplica.edit(
+                backup, concerns -> concerns.compute(ControlReplica.TOKENS, (_, saved) -> TokenTable.restored(saved)));
+        control.startFrom(new Checkpoint(backup.index(), restored, backup.files()));
+        control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin"));
+        control.restart();
+        Revoke ofAdmin = new Revoke("admin", "admin", ADMIN_SHA_256);
+
+        assertThat(control.ask(new ListTokens("", 10)).suspended()).containsExactly("ops");
+        assertThatThrownBy(() -> control.ask(ofAdmin)).hasMessageContaining("the last operator token");
+
+        control.ask(new AcceptRestored("admin"));
+        control.restart();
+
+        assertThat(control.ask(new ListTokens("", 10)).suspended()).isNull();
+        assertThat(control.ask(ofAdmin).revoked()).isNotNull();
     }
 
     @Test

@@ -16,11 +16,16 @@ class CertificateWatchTest {
     @Test
     void everyCertificateOfTheChainMustBeValid() throws IOException, CertificateException {
         try (InputStream pem = getClass().getResourceAsStream("/chain.pem")) {
-            List<X509Certificate> chain = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream().map(X509Certificate.class::cast).toList();
+            List<X509Certificate> chain = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
 
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-01-10T00:00:00Z"))).isNull();
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-02-01T00:00:00Z"))).startsWith("comes with that of CN=middle, which expired at 2027-01-18");
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-06-01T00:00:00Z"))).startsWith("expired at 2027-04-08");
+            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-01-10T00:00:00Z")))
+                    .isNull();
+            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-02-01T00:00:00Z")))
+                    .startsWith("comes with that of CN=middle, which expired at 2027-01-18");
+            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-06-01T00:00:00Z")))
+                    .startsWith("expired at 2027-04-08");
         }
     }
 }
