@@ -2,9 +2,11 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.ledger.CountReads.ReadStatus;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
@@ -19,20 +21,27 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
-import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What readers are shown between one wrong value in a leader's memory and its mend. */
+/** What readers are shown between one wrong value in a leader's memory and its mend, and what is billed. */
 class BelievedLeaderTest {
     private static final Setup SETUP = Setup.small(16, false, 200);
     private static final long NOW_MS = SETUP.spec().createdAtMs();
@@ -40,36 +49,26 @@ class BelievedLeaderTest {
     private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
 
     private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
+    private Schedule schedule;
     private World world;
     private Inspector inspector;
     private boolean wrong;
     private boolean alsoOnFollowers;
 
+    /** Followers take the leader's lookups from the log, so only the recount finds this. */
     @Test
-    @KnownIssue(failsWith = "the clicks shown for one id")
-    void aDuplicateThatTheLeaderMissesIsNotShown() {
+    void aDuplicateThatTheLeaderMissesIsNotBilled() {
         start(deciding(WrongDecision.MISSED_DUPLICATE));
         click();
         wrong = true;
         click();
 
-        assertThat(entries().getLast().total().clicks())
-                .as("the clicks shown for one id")
-                .isOne();
+        assertTheRecountCorrectsTheBillTo(1);
     }
 
     @Test
     void aVoidThatTheLeaderForgetsTakesNoTotalBelowZero() {
-        assertNoTotalBelowZero();
-    }
-
-    private void assertNoTotalBelowZero() {
-        start(deciding(WrongDecision.VERDICT_IS_NOT_KEPT));
-        click();
-        wrong = true;
-        voidIt("first");
-        wrong = false;
-        voidIt("second");
+        voidTwiceAndForgetTheFirst();
 
         assertThat(entries())
                 .as("the totals of a click that is voided twice")
@@ -77,10 +76,98 @@ class BelievedLeaderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the totals of a click that is voided twice")
-    void norDoesOneThatAllReplicasForget() {
+    void aVoidThatAllReplicasForgetIsCreditedOnce() {
         alsoOnFollowers = true;
-        assertNoTotalBelowZero();
+        voidTwiceAndForgetTheFirst();
+
+        assertTheRecountCorrectsTheBillTo(0);
+    }
+
+    private void voidTwiceAndForgetTheFirst() {
+        start(deciding(WrongDecision.VERDICT_IS_NOT_KEPT));
+        click();
+        wrong = true;
+        voidIt("first");
+        wrong = false;
+        voidIt("second");
+    }
+
+    @Test
+    void aWrongEntryThatIsShownWhileNoOtherReplicaServesIsNotBilled() {
+        Set<Integer> opensNothing = new HashSet<>();
+        start(real -> (context, checkpoint) -> {
+            if (context.shard().equals(LEDGER) && opensNothing.contains(context.node())) {
+                throw new UncheckedIOException(new IOException("planted"));
+            }
+            return WrongValue.LEDGER_ENTRY.in(real, trigger).open(context, checkpoint);
+        });
+        for (Node follower : followers(LEDGER)) {
+            opensNothing.add(follower.id());
+            follower.crash();
+            follower.start();
+            world.scheduler().runFor(10_000);
+        }
+        trigger.arm(world);
+        click();
+        assertThat(entries().getLast().total().costMicros()).as("what is shown").isNotEqualTo(costOf(1));
+        opensNothing.clear();
+
+        assertBilled(1);
+    }
+
+    @Test
+    void aReplicaThatReadsNonsenseForAVerdictIsMended() {
+        start(real -> (context, checkpoint) ->
+                (context.shard().equals(CLICKS) ? readingNonsense(context) : real).open(context, checkpoint));
+        click();
+        voidIt("first");
+        trigger.arm(world);
+        voidIt("second");
+
+        assertThat(trigger.victim().node().report().mends())
+                .singleElement()
+                .matches(mend -> mend.lastDetail().endsWith("so it replayed its log"));
+        assertThat(assertBilled(0).recount().adjustments()).isZero();
+    }
+
+    /** From when the trigger fires until the replica starts again. */
+    private Replica.Factory readingNonsense(ReplicaContext context) {
+        ClickShard.Builder real = Product.clicks(context.node(), new ParquetArchive());
+        AtomicBoolean spoiled = new AtomicBoolean();
+        UnaryOperator<Object> spoil = history -> {
+            spoiled.compareAndSet(false, history != null && trigger.fires(context));
+            return history != null && spoiled.get() ? Arrays.copyOf((byte[]) history, 2) : history;
+        };
+        VerdictStore.Factory verdicts = Interposer.wrap(
+                VerdictStore.Factory.class,
+                real.verdicts(),
+                "open",
+                (own, open) -> Interposer.wrap(
+                        VerdictStore.class,
+                        (VerdictStore) open.apply(own),
+                        "get",
+                        (id, get) -> spoil.apply(get.apply(id))));
+        return new ClickShard.Builder(real.ids(), verdicts, real.archive(), real.maxOutboxBytes());
+    }
+
+    private void assertTheRecountCorrectsTheBillTo(long clicks) {
+        wrong = false;
+        assertThat(assertBilled(clicks).recount().adjustments()).isOne();
+    }
+
+    private Seal assertBilled(long clicks) {
+        schedule.auditBills(schedule.sealAll());
+        Seal seal = inspector
+                .ask(ShardId.CONTROL, new GetPeriod(SETUP.spec().calendar().periodOf(NOW_MS)))
+                .seal();
+        assertThat(seal.clicks()).isEqualTo(clicks);
+        assertThat(seal.costMicros()).isEqualTo(costOf(clicks));
+        assertThat(entries().getLast().total().costMicros()).isEqualTo(costOf(clicks));
+        return seal;
+    }
+
+    private static BigInteger costOf(long clicks) {
+        return BigInteger.valueOf(clicks * 250_000);
     }
 
     @ParameterizedTest
@@ -139,7 +226,8 @@ class BelievedLeaderTest {
     }
 
     private void start(UnaryOperator<Replica.Factory> tamper) {
-        world = new Schedule(0, SETUP, tamper).world();
+        schedule = new Schedule(0, SETUP, tamper);
+        world = schedule.world();
         inspector = new Inspector(world);
         world.nodes().forEach(Node::noteWrongState);
         inspector.ask(CLICKS, new ReadClickStatus());

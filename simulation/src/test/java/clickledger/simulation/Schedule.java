@@ -94,7 +94,11 @@ final class Schedule {
 
     /** Audits only the seals, for replicas whose answers are known to be wrong. Returns the number of adjustments. */
     long runToSeals() {
-        long endMs = workAndSeal();
+        return auditBills(workAndSeal());
+    }
+
+    /** Compares the seals and invoices with the archive, and returns the number of adjustments. */
+    long auditBills(long endMs) {
         return auditSeals(new ArchiveAudit(inspector, archive, writers).truths(endMs), endMs);
     }
 

@@ -1,9 +1,12 @@
 package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.ledger.EntryReads.ReadEntries;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.TimeRange;
@@ -20,8 +23,10 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -62,7 +67,6 @@ class UnconfirmedValueTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "whether the leader stores its wrong checkpoint")
     void aWrongCheckpointIsNotStoredWhileTheFollowersServeAndConfirmNothing() {
         assertNoWrongCheckpointIsStored(true);
     }
@@ -70,6 +74,35 @@ class UnconfirmedValueTest {
     @Test
     void norWhileTheyKeepUp() {
         assertNoWrongCheckpointIsStored(false);
+    }
+
+    @Test
+    void aReplicaReplacesAFileOfItsStoredCheckpointOnlyWithTheSameBytes() {
+        Map<Integer, FileStore> stores = new HashMap<>();
+        start(real -> real, context -> {
+            stores.put(context.node(), context.files());
+            return context;
+        });
+        click();
+        world.scheduler().runFor(5000);
+        inspector.ask(LEDGER, new SaveCheckpoint());
+        world.scheduler().runFor(5000);
+        FileStore files = stores.get(leader.node().id());
+        FileRef stored = leader.disk().checkpoint().files().getFirst();
+        byte[] bytes = new byte[(int) stored.sizeBytes()];
+        files.read(stored.name(), 0, bytes, 0, bytes.length);
+
+        assertThat(write(files, stored.name(), bytes)).isEqualTo(stored);
+        bytes[0] ^= 1;
+        assertThatThrownBy(() -> write(files, stored.name(), bytes)).hasMessageContaining("other bytes");
+        assertThat(files.holds(stored)).isTrue();
+    }
+
+    private static FileRef write(FileStore files, String name, byte[] bytes) {
+        try (FileStore.Sink sink = files.create(name)) {
+            sink.write(bytes);
+            return sink.finish();
+        }
     }
 
     private void assertNoWrongCheckpointIsStored(boolean followersLag) {

@@ -46,9 +46,9 @@ class ScriptedCluster implements ReplicaContext, Shards {
     private static final int LEDGER_LEADER = 0;
 
     final ManualLoop loop = new ManualLoop();
-    final long[] recountedClicks = {5, 5, 5};
-    final long[] ledgerClicks = {5, 5, 5};
-    final String[] invoicesRoots = {"r", "r", "r"};
+    final long[] recountedClicks = {5, 5, 5, 5, 5};
+    final long[] ledgerClicks = {5, 5, 5, 5, 5};
+    final String[] invoicesRoots = {"r", "r", "r", "r", "r"};
     final Set<ShardId.Kind> away = new HashSet<>();
     final List<Request<?>> answered = new ArrayList<>();
 

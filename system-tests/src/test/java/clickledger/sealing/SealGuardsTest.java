@@ -65,6 +65,11 @@ class SealGuardsTest {
         }
 
         @Override
+        public List<Integer> votingNodes(ShardId shard) {
+            return voters();
+        }
+
+        @Override
         public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
             boolean isRecount = request instanceof Recounting.Recount;
             if (isRecount) {

@@ -6,6 +6,7 @@ import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /**
  * Takes a second checksum of each file that a replica writes, by another polynomial than a {@link FileRef}'s. The CRC-32C
@@ -32,15 +33,21 @@ record ChecksummedFiles(FileStore files, HeldFiles held, ObjLongConsumer<String>
             return sink;
         }
         CRC32 crc = new CRC32();
+        CRC32C crc32c = new CRC32C();
         return new Sink() {
+            private long sizeBytes;
+
             @Override
             public void write(byte[] bytes, int offset, int length) {
                 crc.update(bytes, offset, length);
+                crc32c.update(bytes, offset, length);
+                sizeBytes += length;
                 sink.write(bytes, offset, length);
             }
 
             @Override
             public FileRef finish() {
+                held.requireNoOverwrite(name, sizeBytes, (int) crc32c.getValue());
                 FileRef file = sink.finish();
                 written.accept(name, crc.getValue());
                 return file;

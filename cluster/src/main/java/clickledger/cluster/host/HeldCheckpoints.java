@@ -72,7 +72,7 @@ final class HeldCheckpoints {
         run.witness.hurry();
     }
 
-    /** Whether it would store a checkpoint now, whatever the others say. */
+    /** Whether a checkpoint can wait for the others no longer. */
     boolean isOverdue() {
         return held.stream().anyMatch(this::isOverdue);
     }
@@ -108,7 +108,7 @@ final class HeldCheckpoints {
     }
 
     private CompletableFuture<Done> storeOrReplay(Held due) {
-        if (isMadeTwice(due) || run.witness.majorityServes()) {
+        if (isMadeTwice(due)) {
             return store(due).thenCompose(_ -> storeNewestDue());
         }
         run.witness.replayAlone();

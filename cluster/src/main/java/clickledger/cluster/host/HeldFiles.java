@@ -41,6 +41,18 @@ final class HeldFiles {
         deleteUnlessNeeded(name);
     }
 
+    /**
+     * Before a written file takes its name. A replica whose state is wrong may choose a name again, and would destroy what its
+     * replay starts from.
+     */
+    void requireNoOverwrite(String name, long sizeBytes, int crc32c) {
+        for (FileRef stored : folder.listedFiles()) {
+            if (stored.name().equals(name) && (stored.sizeBytes() != sizeBytes || stored.crc32c() != crc32c)) {
+                throw new IllegalStateException(name + " was written with other bytes than its checkpoint lists");
+            }
+        }
+    }
+
     /** Before a file of that name is written again. */
     void keep(String name) {
         if (putOff.contains(name)) {

@@ -1,5 +1,8 @@
 package clickledger.core.io;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 /** Reads what {@link ByteWriter} wrote. */
 public final class ByteReader {
     private final byte[] bytes;
@@ -56,6 +59,12 @@ public final class ByteReader {
     public long readSigned() {
         long value = readUnsigned();
         return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** It fails rather than reach past the end, so a wrong length costs no memory. */
+    public byte[] readBytes(int length) {
+        position = Objects.checkFromIndexSize(position, length, end) + length;
+        return Arrays.copyOfRange(bytes, position - length, position);
     }
 
     public byte[] array() {

@@ -1,9 +1,7 @@
 package clickledger.core.io;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +48,7 @@ public interface Packed {
             if (length < 0) {
                 return payloads.get(-length - 1);
             }
-            int start = Objects.checkFromIndexSize(fields.position(), length, fields.array().length);
-            fields.seek(start + length);
-            return Arrays.copyOfRange(fields.array(), start, start + length);
+            return fields.readBytes(length);
         }
 
         public <T> List<T> readList(Supplier<T> readItem) {

@@ -52,7 +52,9 @@ final class Adjuster {
     private final Waits waits;
     private final List<Recounter> recounters;
     private final List<Recounter> secondOpinions;
-    private final LedgerPairs pairs;
+
+    /** Those of {@link #secondOpinions} that this round has asked. */
+    private List<Recounter> asked = List.of();
 
     /** The recounts that another node's contradicted. */
     private final Set<Opinion> disputed = new LinkedHashSet<>();
@@ -66,7 +68,6 @@ final class Adjuster {
         this.context = context;
         this.period = period;
         this.waits = waits;
-        this.pairs = new LedgerPairs(context);
         this.recounters = recounters;
         this.secondOpinions = recounters.stream().map(Recounter::secondOpinion).toList();
     }
@@ -107,7 +108,10 @@ final class Adjuster {
     }
 
     private CompletableFuture<?> confirmRecounts(List<Result> recounts) {
-        List<Recounter> asked = unreplicated() ? List.of() : secondOpinions;
+        // A shard of one replica has no second to ask.
+        asked = secondOpinions.stream()
+                .filter(second -> context.shards().votingNodes(second.shard()).size() != 1)
+                .toList();
         return each(
                 asked,
                 second -> waits.until("a second recount of " + second.shard(), second::result)
@@ -138,15 +142,16 @@ final class Adjuster {
 
     /** An adjustment reaches every replica, so it must not answer a miscount that only one of them has. */
     private CompletableFuture<?> confirmLedger(ShardId ledger, PartitionSums compared) {
-        return pairs.ask(ledger, new SumPartitions(period), compared::equals, "sums", timeoutMs);
+        return ReplicaPoll.of(context.shards(), ledger, "sums", new SumPartitions(period), timeoutMs)
+                .confirming(compared::equals);
     }
 
     private CompletableFuture<Adjusted> write(ShardId ledger, SortedMap<WindowKey, Sides> windows, long basedOn) {
         String where = "; recounted on nodes "
                 + recounters.stream().map(Recounter::node).toList()
-                + (unreplicated()
+                + (asked.isEmpty()
                         ? ""
-                        : " and " + secondOpinions.stream().map(Recounter::node).toList());
+                        : " and " + asked.stream().map(Recounter::node).toList());
         List<Adjustment> adjustments = windows.entrySet().stream()
                 .limit(Math.min(MAX_WINDOWS, MAX_BYTES / (BYTES_A_WINDOW + where.length())))
                 .map(window -> adjustment(window.getKey(), window.getValue(), where))
@@ -193,11 +198,6 @@ final class Adjuster {
 
     private static String describe(Amounts amounts) {
         return amounts.clicks() + " clicks, " + amounts.voided() + " voided, " + amounts.costMicros() + " micros";
-    }
-
-    /** A cluster of one node has no second replica to ask. */
-    private boolean unreplicated() {
-        return context.voters().size() == 1;
     }
 
     private ShardId ledgerOf(int partition) {

@@ -22,12 +22,11 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,29 +130,16 @@ final class SealBasis {
         });
     }
 
-    /** The leader's yes will do. A no must not rest on one replica. */
+    /**
+     * The leader's yes will do. A follower that lags says no too, as it answers without a read barrier. So a no needs a quorum, and
+     * no replica that serves may say otherwise.
+     */
     private CompletableFuture<Boolean> confirmed(ShardId shard, Function<Asked, CompletableFuture<Boolean>> question) {
-        return question.apply(new Asked(context, shard, null)).thenCompose(yes -> {
-            if (yes) {
-                return completedFuture(true);
-            }
-            int needed = Math.min(2, context.voters().size());
-            return each(
-                            context.shards().servingNodes(shard).stream()
-                                    .sorted()
-                                    .toList(),
-                            node -> question.apply(new Asked(context, shard, node))
-                                    .handle((answer, _) -> Optional.ofNullable(answer)))
-                    .thenApply(answers -> {
-                        for (boolean answer : List.of(false, true)) {
-                            if (Collections.frequency(answers, Optional.of(answer)) >= needed) {
-                                return answer;
-                            }
-                        }
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT, "no two replicas of " + shard + " agree on its history");
-                    });
-        });
+        IntFunction<CompletableFuture<Boolean>> ask = node -> question.apply(new Asked(context, shard, node));
+        return question.apply(new Asked(context, shard, null))
+                .thenCompose(yes -> yes
+                        ? completedFuture(true)
+                        : new ReplicaPoll<>(context.shards(), shard, "history", ask).unanimousIf(false));
     }
 
     private CompletableFuture<Boolean> keeps(Asked asked, Seal seal, SealChain chain) {

@@ -47,7 +47,6 @@ final class Sealer {
     private final List<ShardId> ledgers;
     private final List<Recounter> recounters;
     private final Adjuster adjuster;
-    private final LedgerPairs pairs;
     private final SealBasis basis;
     private boolean prepared;
 
@@ -64,7 +63,6 @@ final class Sealer {
         this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new Recounter(context, shard, period, null))
                 .toList();
-        this.pairs = new LedgerPairs(context);
         this.basis = new SealBasis(control);
         this.adjuster = new Adjuster(context, period, waits, recounters);
     }
@@ -147,14 +145,11 @@ final class Sealer {
     /** A seal is for good, so no hash in it rests on one replica. */
     private CompletableFuture<List<HashedPeriod>> hash(List<ClosedPeriod> closes) {
         List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, chain.last());
-        return each(
-                ledgers,
-                ledger -> pairs.ask(
-                        ledger,
-                        new HashPeriod(period, firstNumbers.get(ledger.index())),
-                        hashed -> hashed.closed().equals(closes.get(ledger.index())),
-                        "invoices",
-                        LEDGER_TIMEOUT_MS));
+        return each(ledgers, ledger -> {
+            HashPeriod request = new HashPeriod(period, firstNumbers.get(ledger.index()));
+            return ReplicaPoll.of(context.shards(), ledger, "invoices", request, LEDGER_TIMEOUT_MS)
+                    .confirming(hashed -> hashed.closed().equals(closes.get(ledger.index())));
+        });
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {

@@ -21,13 +21,9 @@ record Item(long hash, byte[] packedId, long waitingSinceMs, byte[] value) {
     }
 
     static Item read(ByteReader in, Hasher64 hasher) {
-        byte[] packedId = take(in, ClickIds.packedLength(in.array(), in.position()));
+        byte[] packedId = in.readBytes(ClickIds.packedLength(in.array(), in.position()));
         long waitingSinceMs = in.readSigned();
-        return new Item(hasher.hashBytesToLong(packedId), packedId, waitingSinceMs, take(in, (int) in.readUnsigned()));
-    }
-
-    private static byte[] take(ByteReader in, int length) {
-        in.seek(in.position() + length);
-        return Arrays.copyOfRange(in.array(), in.position() - length, in.position());
+        return new Item(
+                hasher.hashBytesToLong(packedId), packedId, waitingSinceMs, in.readBytes((int) in.readUnsigned()));
     }
 }

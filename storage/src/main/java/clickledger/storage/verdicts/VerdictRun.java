@@ -55,7 +55,7 @@ final class VerdictRun {
             items.readSigned();
             int length = (int) items.readUnsigned();
             if (Arrays.equals(bytes, idAt, idEnd, packedId, 0, packedId.length)) {
-                return Arrays.copyOfRange(bytes, items.position(), items.position() + length);
+                return items.readBytes(length);
             }
             items.seek(items.position() + length);
         }
