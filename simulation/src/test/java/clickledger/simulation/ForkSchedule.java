@@ -5,7 +5,6 @@ import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.io.FormatVersion;
@@ -32,7 +31,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -93,20 +91,6 @@ final class ForkSchedule {
                 scheduler.runFor(3000);
             }
         });
-    }
-
-    /** The same, but the node that knows no better says that it runs the earlier release, so nobody asks it about its log. */
-    void putBackBesideAnEarlierRelease() {
-        world.onStart((node, _, transport, _) -> {
-            if (node.id() == behind.id()) {
-                transport.serve(
-                        ReleaseReport.Read.class,
-                        (_, _) -> CompletableFuture.completedFuture(new ReleaseReport("earlier", 1, 1)));
-            }
-        });
-        behind.crash();
-        behind.start();
-        putBackMachine(0);
     }
 
     /** The same, but it starts so often that its logs no longer list the run of the witness's marks. Says whether it is believed. */

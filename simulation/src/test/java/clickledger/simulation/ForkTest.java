@@ -28,12 +28,6 @@ class ForkTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "it never happens that the nodes get ready")
-    void alsoWhileANodeRunsTheEarlierRelease() {
-        LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 1).putBackBesideAnEarlierRelease());
-    }
-
-    @Test
     @KnownIssue(failsWith = "was confirmed, and doesn't count")
     void alsoIfTheWitnessIsAwayForOverADay() {
         new ForkSchedule(1).putBackMachine(25 * 3_600_000L);

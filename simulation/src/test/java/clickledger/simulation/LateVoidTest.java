@@ -24,12 +24,11 @@ class LateVoidTest {
     private static final ShardId SHARD = ShardId.click(0);
 
     @ParameterizedTest
-    @CsvSource({"2, false, 1", "2, true, 0", "1, true, 0"})
-    void itIsStoredUnlessItWasUndone(int formatVersion, boolean undone, long voided) {
+    @CsvSource({"false, 1", "true, 0"})
+    void itIsStoredUnlessItWasUndone(boolean undone, long voided) {
         Scheduler scheduler = new Scheduler(1);
         ClusterSpec spec = Setup.oneShardOfEachKind();
         World world = new World(scheduler, spec, 3, Product.compared(Product.replicas()));
-        world.beginWithFormat(formatVersion);
         Inspector inspector = new Inspector(world);
         Attempt click = new Attempt("c", 1, 1, spec.createdAtMs(), 5, null);
         inspector.ask(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1));

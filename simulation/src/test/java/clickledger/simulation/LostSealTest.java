@@ -3,16 +3,12 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.members.Roster;
-import clickledger.cluster.members.RosterChange;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Group;
@@ -20,7 +16,6 @@ import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -42,24 +37,12 @@ class LostSealTest {
 
     @Test
     void whenTheOtherHistoryIsGone() {
-        run(false, FormatVersion.newest(), SCHEDULES);
+        run(false);
     }
 
     @Test
     void inAFork() {
-        run(true, FormatVersion.newest(), SCHEDULES);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void inFormatVersion1SealingAsksForTheUpgradeToBeFinished(boolean fork) {
-        run(fork, 1, SCHEDULES / 2);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "a replica of click-0 lacks")
-    void inFormatVersion1ASealThatStaysHasItsCarriedFiles() throws IOException {
-        loseOnlyCarriedFiles(1);
+        run(true);
     }
 
     /** The first day's rows are all there, and only the files that its seal carries are lost. */
@@ -73,11 +56,8 @@ class LostSealTest {
 
     @Test
     void alsoIfTheNewestSealCarriesNothing() throws IOException {
-        loseOnlyCarriedFiles(FormatVersion.newest());
-    }
 
-    private static void loseOnlyCarriedFiles(int formatVersion) throws IOException {
-        Story story = new Story(0, List.of(ShardId.click(0)), false, formatVersion);
+        Story story = new Story(0, List.of(ShardId.click(0)), false);
         int first = story.world.spec().firstPeriod();
         story.lose(() -> {
             story.seal(first);
@@ -111,19 +91,17 @@ class LostSealTest {
                 .isEqualTo(story.time.nowMs());
     }
 
-    private static void run(boolean fork, int formatVersion, int schedules) {
+    private static void run(boolean fork) {
         List<ShardId> shards = Setup.small(16, false, 0).spec().allShards();
-        Runs.all(LongStream.range(0, schedules).boxed().toList(), seed -> "seed " + seed, seed -> {
+        Runs.all(LongStream.range(0, SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
             List<ShardId> losers = IntStream.range(0, shards.size())
                     .filter(bit -> ((seed % MIXES + 1) >> bit & 1) == 1)
                     .mapToObj(shards::get)
                     .toList();
             try {
-                Story story = new Story(seed, losers, fork, formatVersion);
+                Story story = new Story(seed, losers, fork);
                 story.run(1 + story.scheduler.random().nextInt(2));
-                if (formatVersion >= 2) {
-                    story.carriedFileChecks.forEach(Runnable::run);
-                }
+                story.carriedFileChecks.forEach(Runnable::run);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -142,30 +120,17 @@ class LostSealTest {
         final List<Attempt> clicks = new ArrayList<>();
         final List<ShardId> losers;
         final boolean fork;
-        final int formatVersion;
 
         /** What {@link #run} leaves to its caller: one for each seal, oldest first. */
         final List<Runnable> carriedFileChecks = new ArrayList<>();
 
         Story(long seed, List<ShardId> losers, boolean fork) {
-            this(seed, losers, fork, FormatVersion.newest());
-        }
 
-        Story(long seed, List<ShardId> losers, boolean fork, int formatVersion) {
-            this.formatVersion = formatVersion;
             this.losers = losers;
             this.fork = fork;
             scheduler = new Scheduler(seed);
             Setup setup = Setup.small(scheduler.chance(0.5) ? 4 : 1024, false, 0);
-            Roster newest = World.founding(setup.spec(), 3);
-            Roster first = new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), 1, null);
-            world = new World(
-                    scheduler,
-                    setup.spec(),
-                    3,
-                    Product.compared(
-                            formatVersion == 1 ? Product.withRoster(setup.replicas(), first) : setup.replicas()));
-            world.beginWithFormat(formatVersion);
+            world = new World(scheduler, setup.spec(), 3, Product.compared(setup.replicas()));
             world.serveNodeRequests(new ModelRecount(world, archive));
             time = new Timekeeper(world);
             writers = new Writers(world);
@@ -206,28 +171,11 @@ class LostSealTest {
             // A read that is under way would be held to the lost history.
             scheduler.runFor(1000);
             scheduler.demandOnly(EnumSet.complementOf(EnumSet.of(Invariant.ONE_HISTORY)));
-            if (formatVersion == 1) {
-                finishUpgradeOnceAskedOrSealed(lastLost + 1);
-            }
             seal(lastLost + 1);
             world.nodes().forEach(Node::crash);
             world.nodes().forEach(Node::start);
             seal(lastLost + 2);
             audit(lastLost + 2);
-        }
-
-        void finishUpgradeOnceAskedOrSealed(int period) {
-            time.advanceTo(calendar.cutMs(period));
-            // Time for a seal that should have waited.
-            scheduler.runFor(10_000);
-            inspector.await(
-                    ShardId.CONTROL,
-                    new GetNextSeal(),
-                    next -> next.period() > period
-                            || next.waitingFor().toString().contains("upgrade finish"));
-            long version =
-                    inspector.ask(ShardId.CONTROL, new RosterChange.Read()).version();
-            inspector.ask(ShardId.CONTROL, new RosterChange.RaiseFormat(2, version));
         }
 
         /** The losers go on from a node that has only the first clicks. */

@@ -26,7 +26,7 @@ class MembershipUnderFaultsTest {
             awaitSettled(trial, 2);
 
             add(trial);
-            trial.order(2, "/v1/replicas", "{\"replicas\": 5}");
+            trial.changeNodes(2, "/v1/replicas", "{\"replicas\": 5}");
             trial.cut();
             soon(trial);
             trial.machines.kill(trial.machines.all());
@@ -44,7 +44,7 @@ class MembershipUnderFaultsTest {
         new Scenario("replace", 902).check(trial -> {
             int fourth = add(trial);
             trial.machines.awaitReady(fourth);
-            trial.order(2, "/v1/nodes/1/duty", "{\"duty\": \"leaving\"}");
+            trial.changeNodes(2, "/v1/nodes/1/duty", "{\"duty\": \"leaving\"}");
             trial.clients.detach(1);
             soon(trial);
             trial.machines.isolate(2);
@@ -59,7 +59,7 @@ class MembershipUnderFaultsTest {
             trial.clients.detach(2);
             trial.machines.retire(2);
             add(trial);
-            trial.order(3, "/v1/nodes/2/duty", "{\"duty\": \"leaving\"}");
+            trial.changeNodes(3, "/v1/nodes/2/duty", "{\"duty\": \"leaving\"}");
             soon(trial);
             trial.machines.pause(3);
             Patience.hold(4000);
@@ -70,7 +70,7 @@ class MembershipUnderFaultsTest {
 
     /** Returns once the new node answers, which is when it starts to copy. */
     private static int add(Trial trial) throws IOException {
-        int node = trial.machines.add(body -> trial.order(3, "/v1/nodes", body));
+        int node = trial.machines.add(body -> trial.changeNodes(3, "/v1/nodes", body));
         trial.machines.start(node);
         trial.clients.attach(trial.endpoint(node));
         trial.shards(node);

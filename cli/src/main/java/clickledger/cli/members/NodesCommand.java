@@ -133,7 +133,6 @@ public final class NodesCommand {
                         IntStream.of(ids).boxed().toList(),
                         client.get(NodeProgress.PATH),
                         all -> NodeChange.post(client, NodeProgress.PATH + "/remove", Map.of("nodes", all)),
-                        id -> assign(client, id, "leaving"),
                         common.output));
         Enlisting.forgetRemoved(common.cluster, result);
     }

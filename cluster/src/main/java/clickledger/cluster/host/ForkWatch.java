@@ -2,10 +2,8 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Futures;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -71,27 +69,13 @@ final class ForkWatch {
         nextAskMs = services.nowMs() + INTERVAL_MS;
         long term = member.status().term();
         Base committed = member.log().baseAt(member.log().commitIndex());
-        Futures.mayBeRefused(askIfItSpeaksVersion2(leader.getAsInt(), member, committed)
-                .thenAccept(answer -> {
-                    if (answer.lacksEntry()
-                            && member.status().term() == term
-                            && member.log().commitIndex() == committed.index()
-                            && member.estrangedLeader().equals(leader)) {
-                        onFork.accept(new Fork(leader.getAsInt(), answer));
-                    }
-                }));
-    }
-
-    /** Before an upgrade is finished, the leader may run a release that doesn't know the question. */
-    private CompletableFuture<Answer> askIfItSpeaksVersion2(int leader, RaftMember member, Base entry) {
-        if (services.peers().directory().formatVersion() >= 2) {
-            return ask(services, leader, member, entry);
-        }
-        return services.loop()
-                .adopt(services.shards().callNode(leader, new ReleaseReport.Read(), INTERVAL_MS))
-                .thenCompose(release -> release.newestFormat() >= 2
-                        ? ask(services, leader, member, entry)
-                        : CompletableFuture.failedFuture(
-                                new Refusal(Refusal.Code.UNAVAILABLE, "node " + leader + " runs an earlier release")));
+        Futures.mayBeRefused(ask(services, leader.getAsInt(), member, committed).thenAccept(answer -> {
+            if (answer.lacksEntry()
+                    && member.status().term() == term
+                    && member.log().commitIndex() == committed.index()
+                    && member.estrangedLeader().equals(leader)) {
+                onFork.accept(new Fork(leader.getAsInt(), answer));
+            }
+        }));
     }
 }

@@ -1,15 +1,12 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FirstDisks;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,22 +37,7 @@ final class Lineage {
     /** The same for a replica whose history ends there. */
     static CompletableFuture<Membership.Ruling> apply(
             HostServices services, ShardId shard, MemberId self, Base end, long timeoutMs) {
-        Membership.Apply named = new Membership.Apply(self, history(services, end));
-        if (writesVersion2(services)) {
-            return services.shards().callLeader(shard, named, timeoutMs);
-        }
-        OptionalInt leader = services.peers().leader(shard);
-        if (leader.isEmpty()) {
-            return CompletableFuture.failedFuture(Leadership.notLeader());
-        }
-        return services.shards()
-                .callNode(leader.getAsInt(), new ReleaseReport.Read(), timeoutMs)
-                .thenCompose(release -> services.shards()
-                        .callReplica(
-                                leader.getAsInt(),
-                                shard,
-                                release.newestFormat() >= 2 ? named : new Membership.Apply(named.member(), null),
-                                timeoutMs));
+        return services.shards().callLeader(shard, new Membership.Apply(self, history(services, end)), timeoutMs);
     }
 
     /** Two foundings that both have a leader would never meet otherwise, and the later would get all requests. */
@@ -79,11 +61,7 @@ final class Lineage {
             giveWayIfShorterThan(other);
             return false;
         }
-        // After a restart the commit index is only the checkpoint's, and a leader of format version 1 has no other
-        // guard.
-        long reached = writesVersion2(services)
-                ? member.log().commitIndex()
-                : member.log().lastIndex();
+        long reached = member.log().commitIndex();
         if (ruling.standing() != Membership.Standing.UNWANTED || ruling.commitIndex() >= reached) {
             return true;
         }
@@ -95,10 +73,6 @@ final class Lineage {
                     reached);
         }
         return false;
-    }
-
-    private static boolean writesVersion2(HostServices services) {
-        return services.peers().directory().formatVersion() >= 2;
     }
 
     /** The lists alone prove nothing: format version 1 let a node keep one that an earlier cluster had left in its folder. */

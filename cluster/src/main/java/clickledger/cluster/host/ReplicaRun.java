@@ -159,8 +159,7 @@ final class ReplicaRun implements StateMachine {
 
     /** Says for the node's report whether it has yet to see that all its files are there. */
     void setUnchecked(boolean unchecked) {
-        services.incidents()
-                .unchecked(shard, unchecked && services.peers().directory().formatVersion() >= 2);
+        services.incidents().unchecked(shard, unchecked);
     }
 
     List<String> overdueFiles() {

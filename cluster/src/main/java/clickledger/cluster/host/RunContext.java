@@ -123,12 +123,9 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
         services.loop().execute(() -> run.seconding.note(claim));
     }
 
-    /** Replicas of format version 1 note nothing. */
     @Override
     public CompletableFuture<Done> seconded(List<Claim> claims) {
-        return formatVersion() < 2
-                ? Steps.done()
-                : run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.seconding.await(claims), services.loop()));
+        return run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.seconding.await(claims), services.loop()));
     }
 
     @Override

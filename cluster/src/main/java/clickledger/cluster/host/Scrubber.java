@@ -44,9 +44,7 @@ final class Scrubber {
 
     /** Starts to scrub the replicas that have started, and notes which files they wait for, here or elsewhere. */
     void startPasses() {
-        services.incidents()
-                .setColdDiskHangs(
-                        ColdCalls.isHanging() && services.peers().directory().formatVersion() >= 2);
+        services.incidents().setColdDiskHangs(ColdCalls.isHanging());
         for (ReplicaRun run : runs.get()) {
             running(run).report(Incidents.Finder.REPLICA, run.overdueFiles());
         }

@@ -49,7 +49,7 @@ final class Founding {
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
     private boolean closed;
 
-    /** It is answered once the answer is durable. Only a node of format version 1 records the caller's disk. */
+    /** It is answered once the answer is durable. Nobody reads the caller's disk any more. */
     @Format("disks.introduce")
     record Introduce(List<MemberId> ownFirstDisk) implements Request<FirstDisks> {}
 
@@ -71,9 +71,8 @@ final class Founding {
         Optional<FirstDisks> found = FirstDisks.read(config);
         FirstDisks own =
                 new FirstDisks(mayBeFirst && founders.contains(disk.node()) ? List.of(disk) : List.of(), false);
-        // A list that is not whole binds no one, but nodes of format version 1 record each caller's disk. The label
-        // keeps the new one.
-        boolean mayOfferAnew = !own.disks().isEmpty() && directory.formatVersion() >= 2;
+        // A list that is not whole binds no one.
+        boolean mayOfferAnew = !own.disks().isEmpty();
         known = found.filter(list -> isWhole(list) || !mayOfferAnew).orElse(own);
         if (found.isEmpty()) {
             known.write(config);

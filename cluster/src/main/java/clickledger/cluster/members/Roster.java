@@ -76,9 +76,9 @@ public record Roster(
         return sizing == null || !sizing.follows(staying(seats).size()) ? replicas : sizing.least();
     }
 
-    /** The same, unless the cluster can store its sizing by now, and has none yet. */
+    /** The same, unless it has no sizing yet. */
     Roster withFirstSizing(boolean chosen) {
-        return sizing != null || formatVersion < 2
+        return sizing != null
                 ? this
                 : new Roster(version, replicas, lastId, seats, targets, formatVersion, Sizing.at(replicas, chosen));
     }

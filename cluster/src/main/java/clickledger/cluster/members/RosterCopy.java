@@ -115,6 +115,11 @@ public final class RosterCopy {
         return assigned;
     }
 
+    /** The transport for all that needs the other node to write the same formats as this one. */
+    public Transport fenced(Transport transport) {
+        return FormatOneFence.around(transport, machine.loop(), this::current);
+    }
+
     /** Starts to trade rosters with the other nodes. */
     public void spread(Transport transport) {
         transport.serve(

@@ -1,6 +1,7 @@
 package clickledger.cluster.members;
 
 import clickledger.cluster.config.Member;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -82,15 +83,25 @@ public final class RosterKeeper implements Concern {
     /** A change waits for every node's word, since it would replace a list that this node may not have heard of yet. */
     private CompletableFuture<Void> catchUpFor(RosterChange change) {
         return catchUpWith(
-                change instanceof RosterChange.Read
-                        ? List.of(control.replica().node())
-                        : roster.members().stream().map(Member::id).toList());
+                change instanceof RosterChange.Read ? List.of(control.replica().node()) : everyNode());
+    }
+
+    private List<Integer> everyNode() {
+        return roster.members().stream().map(Member::id).toList();
     }
 
     private CompletableFuture<Void> catchUpWith(List<Integer> nodes) {
-        return CompletableFuture.allOf(nodes.stream()
-                .map(node -> newerOn(node).thenCompose(this::takeBack))
-                .toArray(CompletableFuture<?>[]::new));
+        // Leaving format version 1 is a change too.
+        List<Integer> asked = roster.formatVersion() < FormatVersion.OLDEST_WRITTEN ? everyNode() : nodes;
+        return CompletableFuture.allOf(asked.stream()
+                        .map(node -> newerOn(node).thenCompose(this::takeBack))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> leaveFormatOne());
+    }
+
+    /** Nothing else changes with it, so that a release which speaks only version 1 can still read that it must stop. */
+    private CompletableFuture<Void> leaveFormatOne() {
+        return logUpTo(new RosterChange.RaiseFormat(FormatVersion.OLDEST_WRITTEN, roster.version()).applyTo(roster));
     }
 
     private CompletableFuture<RosterCopy.Newer> newerOn(int node) {

@@ -22,7 +22,7 @@ public final class Directory {
     private final int ownGeneration;
     private final Map<Integer, Integer> generations = new ConcurrentHashMap<>();
     private final CompletableFuture<String> shutOut = new CompletableFuture<>();
-    private volatile int formatVersion = 1;
+    private volatile int formatVersion = FormatVersion.OLDEST_WRITTEN;
     private volatile Listing listing = new Listing(List.of(), 0);
 
     private record Listing(List<Member> members, int lastId) {
@@ -67,7 +67,7 @@ public final class Directory {
 
     /** Shuts this machine out if its release is too old for that version. */
     public void allowFormat(int version) {
-        formatVersion = version;
+        formatVersion = Math.max(version, FormatVersion.OLDEST_WRITTEN);
         if (version > FormatVersion.newest()) {
             shutOut.complete(whyTooOld(version));
         }

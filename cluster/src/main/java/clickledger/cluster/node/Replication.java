@@ -34,9 +34,10 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             NodeConfig config,
             Machine machine,
             RosterCopy roster,
-            Transport transport,
+            Transport toAnyNode,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
+        Transport transport = roster.fenced(toAnyNode);
         // The clock is part of the heartbeats that tell who votes, so it comes first.
         AtomicReference<Function<ShardId, List<Integer>>> voters = new AtomicReference<>(_ -> List.of());
         NodeClock clock = openClock(
@@ -99,10 +100,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         () -> roster.current().seats().size(),
                         isQuorum,
                         saved -> {
-                            NodeClock.Saved readable =
-                                    saved.readableBy(roster.current().formatVersion());
-                            file.save(readable);
-                            spare.save(readable);
+                            file.save(saved);
+                            spare.save(saved);
                         }),
                 ClockFile.latestOf(file, spare));
     }

@@ -90,11 +90,7 @@ public final class NodeClock {
             long timeMs,
             long confirmations,
             long leaptMs,
-            @Since(2) long lagMs) {
-        public Saved readableBy(int formatVersion) {
-            return formatVersion >= 2 ? this : new Saved(timeMs, confirmations, leaptMs, 0);
-        }
-    }
+            @Since(2) long lagMs) {}
 
     public NodeClock(Surroundings around, @Nullable Saved saved) {
         this.around = around;

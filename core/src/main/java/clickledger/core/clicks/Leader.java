@@ -282,12 +282,10 @@ final class Leader {
             boolean asSent,
             VoidLookups.Result found,
             int bytes) {
-        boolean writesVersion2 = context.formatVersion() >= 2;
-        VerdictScreen screen = new VerdictScreen(
-                request, isUndone, asSent, found, machine.verdictOutlook(), queuedWaits, writesVersion2);
+        VerdictScreen screen =
+                new VerdictScreen(request, isUndone, asSent, found, machine.verdictOutlook(), queuedWaits);
         boolean hasMisses = !screen.misses().isEmpty();
-        CompletableFuture<?> turnsBegun =
-                logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns());
+        CompletableFuture<?> turnsBegun = logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns());
         CompletableFuture<Stored> answer = logIf(hasMisses, new ClickEntry.Misses(screen.misses()))
                 .thenCompose(_ -> turnsBegun
                         .thenCompose(_ -> {

@@ -36,7 +36,6 @@ final class VerdictScreen {
     /**
      * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken. Null unless they are rescued
      * @param asSent whether they come from their sender, who may not retract a rule's void before it is given
-     * @param notesMisses whether the log may hold {@link ClickEntry.Misses}
      */
     VerdictScreen(
             StoreVerdicts request,
@@ -44,8 +43,7 @@ final class VerdictScreen {
             boolean asSent,
             VoidLookups.Result found,
             Verdicts.Outlook stored,
-            QueuedWaits queued,
-            boolean notesMisses) {
+            QueuedWaits queued) {
         stampMs = found.stampMs();
         List<Verdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
@@ -70,9 +68,7 @@ final class VerdictScreen {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
                 } else if (onlyIfFound.contains(place) && misses(id, verdict)) {
                     statuses[place] = (id.hasVoid(verdict) ? ItemStatus.UNMATCHED : ItemStatus.NO_VOID).code();
-                    if (notesMisses) {
-                        id.assumeMiss(verdict);
-                    }
+                    id.assumeMiss(verdict);
                 } else if (asSent && request.needsRulesVoid(verdict) && !id.holdsKey(verdict)) {
                     statuses[place] = ItemStatus.NO_VOID.code();
                 } else {

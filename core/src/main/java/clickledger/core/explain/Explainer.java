@@ -45,13 +45,11 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                             ChangeFinder finder = finder();
                             ClickKey key = new ClickKey(
                                     request.clickId(), told.attempt().eventTimeMs());
-                            boolean tellsRestored = context.formatVersion() >= 2;
                             return context.loop().query(() -> {
                                 List<Change> changes = finder.ofClick(key);
                                 long position = changes.getFirst().position();
                                 return new ClickChanges(
-                                        changes,
-                                        tellsRestored && finder.history().wasRestored(key.clickId(), position));
+                                        changes, finder.history().wasRestored(key.clickId(), position));
                             });
                         },
                         context.loop());

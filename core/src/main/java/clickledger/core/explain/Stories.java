@@ -35,10 +35,6 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
 
     public CompletableFuture<ClickStory> read(ReadStory request) {
         return context.readBarrier().thenCompose(_ -> {
-            if (request.verdictsOnly() && context.formatVersion() < 2) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE, "this shard has not heard yet that the upgrade is finished");
-            }
             long nowMs = shard.stampMs();
             VerdictStory verdicts = shard.verdictStories().apply(request.clickId());
             KnownClick latest = request.eventTimeMs() == null ? ids.find(request.clickId(), nowMs) : null;
@@ -134,14 +130,11 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         Map<Long, VerdictRow> rows = history.verdictsAt(verdicts.verdicts().stream()
                 .map(told -> told.stored().position())
                 .toList());
-        boolean tellsClicks = context.formatVersion() >= 2;
         List<AnsweredVerdict> answered = new ArrayList<>();
         for (ToldVerdict told : verdicts.verdicts()) {
             VerdictRow row = rows.get(told.stored().position());
             if (row != null) {
-                Long clickMs = told.click() == null || !tellsClicks
-                        ? null
-                        : told.click().eventTimeMs();
+                Long clickMs = told.click() == null ? null : told.click().eventTimeMs();
                 answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status(), clickMs));
             }
         }

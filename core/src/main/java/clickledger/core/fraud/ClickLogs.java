@@ -88,14 +88,7 @@ record ClickLogs(
 
     /** The pass that follows one, up to these positions. Empty if a shard has lost rows that the earlier has passed. */
     CompletableFuture<Optional<Pass>> passAfter(Pass last, List<Long> end, long endMs) {
-        Function<@Nullable List<Long>, Pass> next =
-                marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
-        if (context.formatVersion() < 2) {
-            // With no marks, a loss shows only while the log is shorter.
-            boolean shorter = IntStream.range(0, end.size())
-                    .anyMatch(shard -> end.get(shard) < last.end().get(shard));
-            return CompletableFuture.completedFuture(shorter ? Optional.empty() : Optional.of(next.apply(null)));
-        }
+        Function<List<Long>, Pass> next = marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
         // One question for both, so that they are of one history.
         return each(shard -> ask(shard, new Search.ReadMarks(List.of(last.end().get(shard), end.get(shard)))))
                 .thenApply(found -> IntStream.range(0, found.size())

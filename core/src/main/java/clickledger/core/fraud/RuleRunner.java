@@ -254,9 +254,8 @@ final class RuleRunner {
             return completedFuture(pauseMs);
         }
         loggedAtMs = loop.elapsedMs();
-        List<List<Long>> costs = all.isEmpty() || logs.context().formatVersion() < 2
-                ? null
-                : clicks.stream().map(RuleRunner::costs).toList();
+        List<List<Long>> costs =
+                all.isEmpty() ? null : clicks.stream().map(RuleRunner::costs).toList();
         return table.propose(new Stepped(id, outcome, toVoid(clicks, work, pass).withOutboxCosts(costs)))
                 .thenApply(_ -> pauseMs);
     }

@@ -147,16 +147,7 @@ public final class RuleTable implements Concern {
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case RuleRequests.Create create ->
-                log(nowMs -> {
-                    Created created = new Created(create.key(), create.terms(), new Act(nowMs, create.by()));
-                    if (control.replica().formatVersion() >= 2) {
-                        return new Requested(created);
-                    }
-                    if (ruleOfKey(create.key()) == null) {
-                        create.terms().requireWithinReach(nowMs);
-                    }
-                    return created;
-                });
+                log(nowMs -> new Requested(new Created(create.key(), create.terms(), new Act(nowMs, create.by()))));
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));

@@ -2,9 +2,12 @@ package clickledger.core.io;
 
 /**
  * The version of messages, log entries and checkpoints. One number covers them all, and a release that changes any of
- * them raises it. A release reads and writes every version up to its newest.
+ * them raises it. A release reads every version up to its newest.
  */
 public final class FormatVersion {
+    /** Version 1 is only read. It has no room for what several promises rest on. */
+    public static final int OLDEST_WRITTEN = 2;
+
     private FormatVersion() {}
 
     /** Not a constant, which other classes would copy: a test builds a next release by replacing a few classes. */

@@ -228,8 +228,7 @@ public final class TokenTable implements Concern {
     private Entry creation(Create request, Token.Act act) {
         requireUnrevoked(request.by());
         return new Created(
-                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null),
-                control.replica().formatVersion() >= 2 ? limit : 0);
+                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null), limit);
     }
 
     /** The node that asks may have missed the revocation. One of {@code admin} may be that of a restored cluster's old token. */

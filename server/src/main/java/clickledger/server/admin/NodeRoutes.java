@@ -7,7 +7,6 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -168,48 +165,18 @@ public final class NodeRoutes {
         return new RosterChange.Add(peerAddress, url, address.zone());
     }
 
-    /** @param version that of the roster which the client has seen, if it names one */
+    /** @param version that of the roster which the client has seen. Without it, a request that is held up could undo a later one */
     private CompletableFuture<Nodes> audited(Call call, RosterChange change, @Nullable Long version) {
         call.noteForAudit(change.toString());
-        long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(NodeServices.READ_TIMEOUT_MS);
-        BooleanSupplier awaited = () -> !call.mayHaveLeft() && System.nanoTime() - deadlineNs < 0;
-        return read().thenCompose(roster -> {
-                    if (change instanceof RosterChange.Remove && roster.formatVersion() < 2) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "until the upgrade is finished, set each node's duty to leaving");
-                    }
-                    return version == null ? makeWhile(awaited, change, roster) : make(change, version, roster);
-                })
+        if (version == null) {
+            throw Problem.invalid("version is required; give the one that GET /v1/nodes shows");
+        }
+        return node.ask(ShardId.CONTROL, new RosterChange.AtVersion(version, change))
                 .thenApply(this::view);
     }
 
     private CompletableFuture<Roster> read() {
         return node.ask(ShardId.CONTROL, new RosterChange.Read());
-    }
-
-    /** If another change came between, this one follows it. But a client that has given up may have made that change itself. */
-    private CompletableFuture<Roster> makeWhile(BooleanSupplier awaited, RosterChange change, Roster seen) {
-        if (!awaited.getAsBoolean()) {
-            throw Problem.unavailable("the change came too late, or after its connection was closed; send it again");
-        }
-        return make(change, seen.version(), seen)
-                .exceptionallyCompose(failure -> Refusal.of(failure).code() != Refusal.Code.CONFLICT
-                        ? CompletableFuture.failedFuture(failure)
-                        : read().thenCompose(now -> now.version() == seen.version()
-                                ? CompletableFuture.failedFuture(failure)
-                                : makeWhile(awaited, change, now)));
-    }
-
-    /** Names the version, so that no try outlives the answer. In format version 1 only this node can check it. */
-    private CompletableFuture<Roster> make(RosterChange change, long version, Roster seen) {
-        RosterChange atVersion = new RosterChange.AtVersion(version, change);
-        if (seen.formatVersion() >= 2) {
-            return node.ask(ShardId.CONTROL, atVersion);
-        }
-        return version == seen.version()
-                ? node.ask(ShardId.CONTROL, change)
-                : CompletableFuture.completedFuture(seen).thenApply(atVersion::applyTo);
     }
 
     private Nodes view(Roster roster) {

@@ -45,11 +45,6 @@ public final class Call {
         return exchange.isAbandoned();
     }
 
-    /** Whether the client has closed its side of the connection, though it may still read. For any thread. */
-    public boolean mayHaveLeft() {
-        return exchange.isLeaving();
-    }
-
     void requireToken() {
         tokenCheck.run();
     }

@@ -111,10 +111,6 @@ final class Exchange {
         leaving = true;
     }
 
-    boolean isLeaving() {
-        return leaving;
-    }
-
     boolean isAbandoned() {
         return leaving && System.nanoTime() - abandonedAtNs >= 0;
     }

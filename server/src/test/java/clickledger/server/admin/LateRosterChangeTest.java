@@ -1,29 +1,23 @@
 package clickledger.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
-import clickledger.server.http.NodeServices;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway has sent may reach the control shard once more, at any later time. */
 class LateRosterChangeTest {
@@ -32,8 +26,7 @@ class LateRosterChangeTest {
             + FakeCluster.ADMIN + "\r\nContent-Type: application/json\r\nContent-Length: " + DRAIN.length() + "\r\n";
 
     private final FakeCluster cluster = new FakeCluster();
-    private volatile Roster roster = founded(2);
-    private volatile Runnable afterRead = () -> {};
+    private volatile Roster roster = founded();
 
     @BeforeEach
     void keepTheRoster() {
@@ -76,59 +69,6 @@ class LateRosterChangeTest {
     }
 
     @Test
-    void aChangeThatAnotherOvertakesIsMadeAfterIt() {
-        afterRead = () -> {
-            afterRead = () -> {};
-            roster = new RosterChange.Assign(4, Roster.Duty.DRAINED).applyTo(roster);
-        };
-
-        setDuty("drained");
-
-        assertThat(roster.seats().subList(3, 5)).allMatch(seat -> seat.duty() == Roster.Duty.DRAINED);
-    }
-
-    @Test
-    void aChangeThatWasOvertakenIsNotMadeOnceItsClientHasClosed() throws IOException {
-        CompletableFuture<Roster> paused = new CompletableFuture<>();
-        Roster seen = roster;
-        cluster.on(
-                RosterChange.Read.class,
-                (_, _) -> cluster.asked(RosterChange.Read.class).size() == 1 ? paused : roster);
-        try (Socket socket =
-                new Socket(InetAddress.getLoopbackAddress(), cluster.client().port())) {
-            socket.getOutputStream().write((DRAIN_HEADERS + "\r\n" + DRAIN).getBytes(UTF_8));
-            // To the node this is a close, and the test can still see when the node has answered.
-            socket.shutdownOutput();
-            await().until(() -> !cluster.asked(RosterChange.Read.class).isEmpty());
-            setDuty("drained");
-            setDuty("active");
-
-            paused.complete(seen);
-
-            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-                    .startsWith("HTTP/1.1 503");
-        }
-        assertThat(roster.seat(5).duty()).isEqualTo(Roster.Duty.ACTIVE);
-    }
-
-    @Test
-    void aChangeThatWasOvertakenIsNotMadeAfterALongPause() {
-        Roster seen = roster;
-        setDuty("active");
-        cluster.on(RosterChange.Read.class, (_, _) -> {
-            cluster.on(RosterChange.Read.class, (_, _) -> roster);
-            return new CompletableFuture<>().completeOnTimeout(seen, NodeServices.READ_TIMEOUT_MS + 100, MILLISECONDS);
-        });
-
-        assertThat(cluster.client()
-                        .post("/v1/nodes/5/duty", "{\"duty\": \"drained\"}")
-                        .status())
-                .isEqualTo(503);
-        assertThat(roster.seat(5).duty()).isEqualTo(Roster.Duty.ACTIVE);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the duty after the held-up change")
     void aChangeWithNoVersionThatIsHeldUpOnItsWayUndoesNothing() throws IOException {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), cluster.client().port())) {
@@ -139,17 +79,16 @@ class LateRosterChangeTest {
             socket.getOutputStream().write(DRAIN.getBytes(UTF_8));
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-                    .startsWith("HTTP/1.1 ");
+                    .startsWith("HTTP/1.1 400")
+                    .contains("version is required");
         }
         assertThat(roster.seat(5).duty())
                 .as("the duty after the held-up change")
                 .isEqualTo(Roster.Duty.ACTIVE);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aRequestThatNamesItsVersionCanBeRepeatedButUndoesNothing(int formatVersion) {
-        roster = founded(formatVersion);
+    @Test
+    void aRequestThatNamesItsVersionCanBeRepeatedButUndoesNothing() {
         String drain = "{\"duty\": \"drained\", \"version\": 0}";
         post("/v1/nodes/5/duty", drain);
         post("/v1/nodes/5/duty", drain);
@@ -162,31 +101,17 @@ class LateRosterChangeTest {
                         "/v1/nodes/2/address", "\"peer_address\": \"a:1\", \"url\": \"https://a\"",
                         "/v1/nodes/remove", "\"nodes\": [4]",
                         "/v1/replicas", "\"replicas\": 5")
-                .forEach((path, fields) -> assertThat(cluster.client()
-                                .post(path, "{\"version\": 0, " + fields + "}")
-                                .status())
-                        .as(path)
-                        .isEqualTo(409));
+                .forEach((path, fields) -> {
+                    assertThat(cluster.client()
+                                    .post(path, "{\"version\": 0, " + fields + "}")
+                                    .status())
+                            .as(path)
+                            .isEqualTo(409);
+                    assertThat(cluster.client().post(path, "{" + fields + "}").status())
+                            .as(path)
+                            .isEqualTo(400);
+                });
         assertThat(roster).isEqualTo(resumed);
-    }
-
-    @Test
-    void nothingNewIsSentUntilTheUpgradeIsFinished() {
-        roster = founded(1);
-
-        setDuty("drained");
-
-        assertThat(cluster.requests).contains(new RosterChange.Assign(5, Roster.Duty.DRAINED));
-    }
-
-    @Test
-    @KnownIssue(failsWith = "Assign[node=5, duty=DRAINED]")
-    void noLateTryUndoesALaterChangeBeforeTheUpgradeIsFinished() {
-        roster = founded(1);
-        setDuty("drained");
-        setDuty("active");
-
-        assertThatLateTriesChangeNothing();
     }
 
     private void assertThatLateTriesChangeNothing() {
@@ -202,9 +127,6 @@ class LateRosterChangeTest {
     private Roster make(RosterChange change) {
         Roster next = change.applyTo(roster);
         roster = next;
-        if (change instanceof RosterChange.Read) {
-            afterRead.run();
-        }
         return next;
     }
 
@@ -213,10 +135,12 @@ class LateRosterChangeTest {
     }
 
     private void post(String path, String body) {
-        assertThat(cluster.client().post(path, body).status()).isEqualTo(200);
+        String versioned =
+                body.contains("version") ? body : "{\"version\": " + roster.version() + ", " + body.substring(1);
+        assertThat(cluster.client().post(path, versioned).status()).isEqualTo(200);
     }
 
-    private static Roster founded(int formatVersion) {
+    private static Roster founded() {
         return new Roster(
                 0,
                 3,
@@ -228,7 +152,7 @@ class LateRosterChangeTest {
                 FakeCluster.SPEC.allShards().stream()
                         .map(shard -> new Roster.Target(shard, List.of(1, 2, 3)))
                         .toList(),
-                formatVersion,
+                FormatVersion.newest(),
                 null);
     }
 }

@@ -22,9 +22,9 @@ class ClickWayBackTest {
     private static final long HOUR_MS = 3_600_000;
 
     @Test
-    void aClickShardStoresWhatTheReleaseOfFormatVersion1Did() {
+    void aClickShardStoresWhatTheReleaseOfFormatVersion2Did() {
         LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 16));
-        shard.formatVersion = 1;
+        shard.formatVersion = 2;
         for (int round = 0; round < 6; round++) {
             long nowMs = START_MS + round * 13L * HOUR_MS;
             shard.advanceTo(nowMs);
@@ -47,7 +47,7 @@ class ClickWayBackTest {
                         .collect(Collectors.joining())
                 + String.join("\n", shard.files().list()) + "\n"
                 + line("ids", saved.ids()) + line("verdicts", saved.verdicts());
-        assertThat(Path.of("src/test/resources/click-shard-of-format-1.txt")).hasContent(stored);
+        assertThat(Path.of("src/test/resources/click-shard-of-format-2.txt")).hasContent(stored);
     }
 
     private static String line(String name, byte[] state) {

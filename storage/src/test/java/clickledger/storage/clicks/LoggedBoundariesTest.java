@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.ByteReader;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.migration.Migration;
@@ -30,16 +29,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica ends batches and segments where the log says, whatever its own limits are. */
 class LoggedBoundariesTest {
-    /** A log of this format version has only entries that 0.2.0 had too. */
-    private static final int LIKE_0_2_0 = 1;
-
     private static final int SMALL_SEGMENTS = 100;
     private static final int HUGE_SEGMENTS = 4_000_000;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aReplicaWithOtherLimitsEndsEverythingWhereTheLeaderDid(long seed) {
-        LoneShard leader = afterRandomTraffic(seed, FormatVersion.newest());
+        LoneShard leader = afterRandomTraffic(seed);
 
         assertGoesOnFrom(leader, replay(leader.log));
     }
@@ -47,7 +43,7 @@ class LoggedBoundariesTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void aLogOf020KeepsItsRollsWhereverItEnds(long seed) {
-        LoneShard leader = afterRandomTraffic(seed, LIKE_0_2_0);
+        LoneShard leader = withEntriesOf020(seed);
         List<byte[]> migrated = leader.log.stream()
                 .map(entry -> Migration.entry(ShardId.click(0), as020(entry)))
                 .toList();
@@ -82,7 +78,7 @@ class LoggedBoundariesTest {
     /** A replica that had saved these entries under 0.2.0 keeps their runs in that release's bytes. */
     @Test
     void noRunThatIsMadeFromALogOf020IsCompared() {
-        LoneShard leader = afterRandomTraffic(1, LIKE_0_2_0);
+        LoneShard leader = withEntriesOf020(1);
         LoneShard migrated = replay(leader.log.stream()
                 .map(entry -> Migration.entry(ShardId.click(0), as020(entry)))
                 .toList());
@@ -120,10 +116,15 @@ class LoggedBoundariesTest {
                 .allMatch(batch -> batch.rows().length < DeltaBatch.MAX_ROW_BYTES / 2);
     }
 
-    private static LoneShard afterRandomTraffic(long seed, int formatVersion) {
+    private static LoneShard withEntriesOf020(long seed) {
+        LoneShard leader = afterRandomTraffic(seed);
+        leader.log.removeIf(entry -> Header.read(entry, 0).version() > 1);
+        return leader;
+    }
+
+    private static LoneShard afterRandomTraffic(long seed) {
         Random random = new Random(seed);
         LoneShard leader = shard(SMALL_SEGMENTS);
-        leader.formatVersion = formatVersion;
         // Since it never learns of a delivery, its log lets a replay deliver every batch again.
         leader.ledgers.forEach(ledger -> ledger.losingAnswers = true);
         long nowMs = START_MS;

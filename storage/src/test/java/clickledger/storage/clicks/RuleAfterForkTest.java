@@ -21,7 +21,6 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.ids.SegmentedIdIndex;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,6 @@ class RuleAfterForkTest {
     private boolean coldDiskHangs;
     private LoneShard serving = loser;
     private int clicks;
-    private int formatVersion = FormatVersion.newest();
 
     private final LoneControl control = new LoneControl(loser.spec()) {
         @Override
@@ -53,7 +51,7 @@ class RuleAfterForkTest {
 
         @Override
         public int formatVersion() {
-            return formatVersion;
+            return FormatVersion.newest();
         }
     };
 
@@ -83,19 +81,6 @@ class RuleAfterForkTest {
                 .as("the clicks that the rule voided")
                 .isEqualTo(3 + newClicks);
         assertThat(outcome().state()).isEqualTo(Rule.State.WATCHING);
-    }
-
-    @Test
-    void inFormatVersion1ItNoticesALogThatIsShorter() {
-        formatVersion = 1;
-        itVoidsTheClicksThatTookThosePositions(3, null, false);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the clicks that the rule skipped")
-    void inFormatVersion1ItNoticesALogThatHasCaughtUp() {
-        formatVersion = 1;
-        itVoidsTheClicksThatTookThosePositions(8, null, false);
     }
 
     @Test

@@ -500,17 +500,7 @@ class RuleLifeTest {
 
     @Test
     void aKeyThatWasAnsweredWithAnExistingRuleDoesNotBringItBack() {
-        assertALateTryBringsNoRuleBack();
-    }
 
-    @Test
-    @KnownIssue(failsWith = "the rule that a late try gives")
-    void norInFormatVersion1() {
-        shard.formatVersion = 1;
-        assertALateTryBringsNoRuleBack();
-    }
-
-    private void assertALateTryBringsNoRuleBack() {
         click(1, START_MS, 3);
         create(of(1));
         RuleRequests.Create repeat = new RuleRequests.Create("second run", of(1), "ann");

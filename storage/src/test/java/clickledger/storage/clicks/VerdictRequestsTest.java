@@ -141,15 +141,17 @@ class VerdictRequestsTest {
     }
 
     @Test
-    void turnsBeginWithFormatVersion2AndEarlierChangesKeepTheFirst() {
+    void changesInALogOfFormatVersion1KeepTheFirstTurn() {
         LoneShard shard = withTwoClicksOfOneId();
-        shard.formatVersion = 1;
-        store(shard, List.of(new Item(retractionOf("missed", REUSED), true)));
         shard.store(voidOf("a", REUSED, null), retractionOf("a", REUSED), voidOf("b", REUSED, null));
         shard.settle();
-        assertThat(shard.log).allMatch(entry -> Header.read(entry, 0).version() == 1);
+        shard.log.removeIf(entry -> Header.read(entry, 0).version() > 1);
+        shard.rebuild();
+        shard.settle();
+        List<DeltaBatch> ofTheFirstRun = shard.ledgers.stream()
+                .flatMap(ledger -> ledger.batches.stream())
+                .toList();
 
-        shard.formatVersion = 2;
         shard.store(retractionOf("b", REUSED), voidOf("c", REUSED, null));
         shard.call(new SaveCheckpoint());
         shard.settle();
@@ -160,6 +162,7 @@ class VerdictRequestsTest {
                 .containsExactly(0L, 0L, 0L, 0L, 1L, 2L);
         assertThat(shard.ledgers.stream()
                         .flatMap(ledger -> ledger.batches.stream())
+                        .filter(batch -> !ofTheFirstRun.contains(batch))
                         .flatMap(batch -> batch.laterTurns().stream()))
                 .extracting(DeltaBatch.Turn::number)
                 .containsExactly(1L, 2L);

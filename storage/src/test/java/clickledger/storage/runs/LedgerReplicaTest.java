@@ -170,19 +170,16 @@ class LedgerReplicaTest {
         assertThat(shard.mends()).isEmpty();
     }
 
-    /** The release before would ignore such a batch in the log, and its replicas would then differ. */
-    @ParameterizedTest
-    @CsvSource({"1, 2, 2", "2, 1, 3"})
-    void anOldNumberWithANewTimeIsTakenOnlyFromFormatVersion2(int version, long lastBatch, long clicks) {
-        shard.formatVersion = version;
+    @Test
+    void anOldNumberWithANewTimeIsTaken() {
         send(NOON_MS + 1, CLICK);
         send(NOON_MS + 2, CLICK);
         int entries = shard.log.size();
 
-        assertThat(shard.deliver(0, batchOfOneClick(1, NOON_MS + 3))).isEqualTo(lastBatch);
+        assertThat(shard.deliver(0, batchOfOneClick(1, NOON_MS + 3))).isEqualTo(1);
 
-        assertThat(shard.log).hasSize(entries + version - 1);
-        assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(clicks);
+        assertThat(shard.log).hasSize(entries + 1);
+        assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(3);
     }
 
     @Test

@@ -145,10 +145,16 @@ public final class Trial {
         return period;
     }
 
-    /** Repeats an operator's request to a node until it succeeds. */
-    public JsonNode order(int node, String path, String body) {
+    /** Names the version of the nodes that it finds, and the next if another change comes first. */
+    public JsonNode changeNodes(int node, String path, String body) {
         note(path + " " + body);
-        return Patience.answer(path, () -> endpoint(node).order(path, body));
+        return Patience.answer(path, () -> {
+            JsonNode version = endpoint(node).get("/v1/nodes").required("version");
+            return endpoint(node)
+                    .order(
+                            path,
+                            "{\"version\": " + version + ", " + body.strip().substring(1));
+        });
     }
 
     /** The shards as a node's status lists them. */

@@ -105,9 +105,8 @@ final class BatchSender {
             busy = false;
             return;
         }
-        List<DeltaBatch> delivery = withStandIns(batches).stream()
-                .map(batch -> context.formatVersion() >= 2 ? batch.withCheck() : batch)
-                .toList();
+        List<DeltaBatch> delivery =
+                withStandIns(batches).stream().map(DeltaBatch::withCheck).toList();
         context.loop().orStop(closed.seconded(batches).thenRun(() -> send(delivery)));
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A verdict and the answer that it got.
  *
- * @param clickEventTimeMs of the click that a void took effect on. Format version 1 doesn't tell it
+ * @param clickEventTimeMs of the click that a void took effect on
  */
 public record AnsweredVerdict(
         Verdict verdict,

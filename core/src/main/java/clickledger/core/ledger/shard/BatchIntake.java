@@ -97,8 +97,7 @@ final class BatchIntake {
     }
 
     private boolean isKnown(SourcePosition position, DeltaBatch batch) {
-        return batch.number() <= position.batch()
-                && !(context.formatVersion() >= 2 && Positions.startsAnew(position, batch));
+        return batch.number() <= position.batch() && !Positions.startsAnew(position, batch);
     }
 
     private void count(Delivery delivery, int change) {

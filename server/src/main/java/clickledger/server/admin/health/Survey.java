@@ -95,8 +95,7 @@ public record Survey(Progress progress, Details details) {
         var hosts = fromNodes(node, ids, new HostReport.Read());
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
-        var certificates = roster.thenCompose(known -> fromNodes(
-                node, known.map(Roster::formatVersion).orElse(1) >= 2 ? ids : List.of(), new CertificateWatch.Read()));
+        var certificates = fromNodes(node, ids, new CertificateWatch.Read());
         return CompletableFuture.allOf(replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null),

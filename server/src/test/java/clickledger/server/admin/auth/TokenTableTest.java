@@ -38,7 +38,6 @@ class TokenTableTest {
     private CompletableFuture<Done> leading = CompletableFuture.completedFuture(Done.DONE);
     private CompletableFuture<Done> committed = CompletableFuture.completedFuture(Done.DONE);
     private long heapBytes = 256 << 20;
-    private int formatVersion = FormatVersion.newest();
 
     private final Replica.Factory factory =
             (context, checkpoint) -> ControlReplica.factory(Map.of(), heapBytes).open(context, checkpoint);
@@ -46,7 +45,7 @@ class TokenTableTest {
     private final LoneControl control = new LoneControl(FakeCluster.SPEC, factory) {
         @Override
         public int formatVersion() {
-            return formatVersion;
+            return FormatVersion.newest();
         }
 
         @Override
@@ -288,18 +287,6 @@ class TokenTableTest {
                 .hasSize(3)
                 .isEqualTo(other.checkpoint().files());
         assertThat(control.checkpoint().state()).isEqualTo(other.checkpoint().state());
-    }
-
-    @Test
-    void untilTheUpgradeIsFinishedTheTableStaysAsTheLastReleaseReadsIt() {
-        formatVersion = 1;
-        heapBytes = 4L << 30;
-        control.restart();
-        createForAdvertisers(100_000);
-
-        assertThatThrownBy(() -> control.ask(OPS)).hasMessageContaining("finish the upgrade");
-        assertThat(control.checkpoint().formatVersion()).isEqualTo(1);
-        assertThat(control.checkpoint().files()).isEmpty();
     }
 
     /** Each replica's own timer meets another entry, and a checkpoint is stored only once a majority has made it. */
