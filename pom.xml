@@ -31,6 +31,12 @@
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=clickledger</nullaway>
     <!-- A module's test classes are spread over one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>
+    <test.heap>-Xmx3g</test.heap>
+    <!-- A module's tests are of the unit suite unless it says otherwise. Each suite's profile skips the other two. -->
+    <skipTests>${skip.unit}</skipTests>
+    <skip.unit>false</skip.unit>
+    <skip.simulation>false</skip.simulation>
+    <skip.system>false</skip.system>
     <duckdb.version>2.0.0.1</duckdb.version>
     <parquet.version>1.18.2</parquet.version>
     <zstd.version>1.6.0-1</zstd.version>
@@ -126,7 +132,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
@@ -138,6 +144,36 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>unit</id>
+      <properties>
+        <skip.simulation>true</skip.simulation>
+        <skip.system>true</skip.system>
+      </properties>
+    </profile>
+    <profile>
+      <id>fast</id>
+      <properties>
+        <skip.simulation>true</skip.simulation>
+        <skip.system>true</skip.system>
+        <excludedGroups>slow</excludedGroups>
+        <test.forks>2</test.forks>
+      </properties>
+    </profile>
+    <profile>
+      <id>simulation</id>
+      <properties>
+        <skip.unit>true</skip.unit>
+        <skip.system>true</skip.system>
+      </properties>
+    </profile>
+    <profile>
+      <id>system</id>
+      <properties>
+        <skip.unit>true</skip.unit>
+        <skip.simulation>true</skip.simulation>
+      </properties>
+    </profile>
     <!-- Every build lints, unless it is given -Dquick. -->
     <profile>
       <id>lint</id>

@@ -10,8 +10,10 @@
   <description>The seeded simulation of a whole cluster on one thread.</description>
 
   <properties>
-    <!-- Its long tests spread their schedules over the cores themselves. -->
+    <!-- Many simulated clusters share one JVM; see junit-platform.properties and Runs. -->
     <test.forks>1</test.forks>
+    <test.heap>-Xmx8g -XX:+UseParallelGC</test.heap>
+    <skipTests>${skip.simulation}</skipTests>
   </properties>
 
   <dependencies>

@@ -12,6 +12,8 @@
   <properties>
     <!-- These run side by side within one JVM, which hands out their ports; see junit-platform.properties. -->
     <test.forks>1</test.forks>
+    <test.heap>-Xmx6g</test.heap>
+    <skipTests>${skip.system}</skipTests>
   </properties>
 
   <dependencies>

@@ -18,12 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What looking up old rows reads and carries. {@link RecountPropertyTest} checks that they are enough. */
+@Tag("slow")
 class OldRowsTest {
     private static final long START_MS = 21_000 * DAY_MS;
     private static final PeriodBorders BORDERS = new PeriodBorders(START_MS, START_MS + DAY_MS, 0);

@@ -16,9 +16,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class PeriodRecountTest {
     private static final long START_MS = 21_000 * DAY_MS;
     private static final PeriodBorders BORDERS = new PeriodBorders(START_MS, START_MS + DAY_MS, 0);

@@ -15,29 +15,37 @@ import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Violation;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the simulation can fail: each bug must break its invariant within the seeds that every build runs. */
 class PlantedBugTest {
     private static final int SEEDS = 1000;
+    private static final int SEEDS_AT_ONCE = 8;
 
     @Test
     void everyPlantedBugIsCaught() {
         List<PlantedBug> bugs = List.of(PlantedBug.values());
 
-        List<OptionalLong> seeds = Runs.all(
-                bugs,
-                PlantedBug::name,
-                bug -> LongStream.range(0, SEEDS)
-                        .filter(seed -> catches(seed, bug))
-                        .findFirst());
+        List<OptionalLong> seeds = Runs.all(bugs, PlantedBug::name, PlantedBugTest::firstSeedThatCatches);
 
         for (int i = 0; i < bugs.size(); i++) {
             System.out.println(bugs.get(i) + " breaks " + brokenBy(bugs.get(i)) + " first at seed "
                     + seeds.get(i).orElse(-1));
         }
         assertThat(seeds).allMatch(OptionalLong::isPresent);
+    }
+
+    /** A rare bug takes hundreds of seeds, so a few are tried ahead. They are judged in order. */
+    private static OptionalLong firstSeedThatCatches(PlantedBug bug) {
+        return LongStream.range(0, SEEDS)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        SEEDS_AT_ONCE, seed -> catches(seed, bug) ? OptionalLong.of(seed) : OptionalLong.empty()))
+                .filter(OptionalLong::isPresent)
+                .findFirst()
+                .orElse(OptionalLong.empty());
     }
 
     private static boolean catches(long seed, PlantedBug bug) {

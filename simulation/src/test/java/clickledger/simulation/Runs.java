@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -9,8 +10,12 @@ import java.util.function.Function;
 
 /** Runs many single-threaded simulations side by side, and names each one that fails. */
 final class Runs {
-    private static final int THREADS = Integer.getInteger(
-            "simulation.threads", Math.min(16, Runtime.getRuntime().availableProcessors()));
+    /** Tests run side by side too, so all share one pool. */
+    private static final ExecutorService THREADS = Executors.newFixedThreadPool(
+            Integer.getInteger(
+                    "simulation.threads", Math.min(32, Runtime.getRuntime().availableProcessors())),
+            Thread.ofPlatform().name("simulation-", 1).daemon().factory());
+
     private static final int FAILURES_SHOWN = 20;
     private static final int LINE_CHARS = 3000;
 
@@ -18,10 +23,12 @@ final class Runs {
 
     static <C, R> List<R> all(List<C> cases, Function<C, String> name, Function<C, R> run) {
         List<Future<R>> runs;
-        try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            runs = cases.stream()
-                    .map(one -> threads.submit(() -> run.apply(one)))
-                    .toList();
+        try {
+            runs = THREADS.invokeAll(
+                    cases.stream().<Callable<R>>map(one -> () -> run.apply(one)).toList());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
         }
         List<String> failures = new ArrayList<>();
         Throwable first = null;

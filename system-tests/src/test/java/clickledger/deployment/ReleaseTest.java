@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalPorts;
 import clickledger.support.Ports;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the README and the operations page with the release archive, away from the checkout. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@StartsFirst
 class ReleaseTest {
     private static final String RELEASE = System.getProperty("release");
     private static final Path ARCHIVE =

@@ -9,6 +9,7 @@ import clickledger.faults.rig.NextRelease;
 import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
 import clickledger.support.Command;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Moves a cluster between two builds whose formats differ by a version, while the recording clients run. */
 @Tag("faults")
+@StartsFirst
 class RollingUpgradeTest {
     private static final int OLD = FormatVersion.newest();
     private static final int NEW = OLD + 1;

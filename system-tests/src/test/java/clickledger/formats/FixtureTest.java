@@ -15,6 +15,7 @@ import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import clickledger.support.Ports;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,7 @@ import tools.jackson.databind.json.JsonMapper;
  * {@code fixtures/write-killed.py} killed, which says what each holds. {@code 0.1.0-then-0.2.0} is the first
  * release's folder after 0.2.0 ran on it and took a backup. {@code format-1} is of the builds with format version 1. Their tokens are good for nothing else.
  */
+@StartsFirst
 class FixtureTest {
     private static final Instant NOW = Instant.parse("2027-01-06T11:00:00Z");
     private static final long COST_MICROS = 12_345;

@@ -16,6 +16,7 @@ import clickledger.core.io.FormatVersion;
 import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
+import clickledger.support.StartsFirst;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All founders start from the folders that they were created with, and so found an empty cluster with the same id. */
 @Tag("faults")
+@StartsFirst
 class SecondFoundingTest {
     private static final Instant NOON = Instant.parse("2027-02-01T12:00:00Z");
 

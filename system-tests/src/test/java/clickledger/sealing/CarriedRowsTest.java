@@ -10,6 +10,7 @@ import clickledger.client.Verdict;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A period whose verdicts reach back a week, and what an auditor can prove of the old rows that its export carries. */
+@StartsFirst
 class CarriedRowsTest {
     private static final String OLD_DAY = "2027-01-05";
     private static final String DAY = "2027-01-12";

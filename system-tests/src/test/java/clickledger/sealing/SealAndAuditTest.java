@@ -19,6 +19,7 @@ import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -57,6 +58,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Three real nodes whose ledgers miscount, in New York over the 25-hour day: the recount must mend the first period,
  * and an auditor must be able to check every period from its export.
  */
+@StartsFirst
 class SealAndAuditTest {
     private static final String LONG_DAY = "2027-11-07";
     private static final String NEXT_DAY = "2027-11-08";

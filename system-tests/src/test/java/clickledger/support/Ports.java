@@ -15,11 +15,11 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Ports {
     private static final int FIRST = 20_000;
-    private static final int BLOCKS = 100;
+    private static final int BLOCKS = 127;
     private static final int BLOCK_PORTS = 100;
     private static final int MAX_NODES = 10;
     private static final int SPARE_PORT = BLOCK_PORTS - 1;
-    private static final int MAX_RESERVED = 12;
+    private static final int MAX_RESERVED = 32;
     private static final Deque<ServerSocket> RESERVED = new ArrayDeque<>();
 
     private static int nextBlock = ThreadLocalRandom.current().nextInt(BLOCKS);

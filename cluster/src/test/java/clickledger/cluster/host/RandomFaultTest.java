@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Clients write and read while faults follow one another. The seed fixes the faults, though not the threads' timing.
  * For a long run, set {@code -Dfaults.count} and {@code -Dfaults.seed}.
  */
+@Tag("slow")
 class RandomFaultTest {
     private static final long SEED = Long.getLong("faults.seed", 1);
     private static final int FAULTS = Integer.getInteger("faults.count", 8);

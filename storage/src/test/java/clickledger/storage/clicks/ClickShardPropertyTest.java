@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The whole click shard against the simple model, on traffic that lands on the borders of the rules. */
+@Tag("slow")
 class ClickShardPropertyTest {
     private static final int STEPS = 150;
 

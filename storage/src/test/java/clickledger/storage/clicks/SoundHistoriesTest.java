@@ -12,11 +12,13 @@ import clickledger.testkit.BorderTraffic;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The check after a seal changes no history of a shard that made no mistake, however old or long the histories are. */
+@Tag("slow")
 class SoundHistoriesTest {
     private static final long START_MS = LoneShard.START_MS;
 

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories, each checked answer by answer against {@link CheckedIndex}'s model. */
+@Tag("slow")
 class IdIndexPropertyTest {
     private static final long PLENTY = 1 << 30;
 

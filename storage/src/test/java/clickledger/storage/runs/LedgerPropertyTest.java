@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Days of random batches, repeats, gaps, adjustments and closes, across a change of daylight saving time, with every
  * read compared with {@link LedgerModel}. Even seeds crash and restart after every step.
  */
+@Tag("slow")
 class LedgerPropertyTest {
     private static final String[] ZONES = {"America/New_York", "UTC", "Asia/Kathmandu"};
     private static final int SOURCES = 3;

@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An advertiser whose every click has a new ad is billed and ranked in a heap that could not hold its ads' sums. */
+@Tag("slow")
 class ManyAdsTest {
     private static final int HEAP_MB = 64;
     private static final int ADS = 2_000_000;

@@ -29,9 +29,11 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Top ads of an advertiser with so many rows that threads share them, and that a new range starts from an old one. */
+@Tag("slow")
 class WideRankingTest {
     private static final long START_MS = Instant.parse("2027-01-05T18:00:00Z").toEpochMilli();
     private static final int MINUTES = 720;
