@@ -1,8 +1,9 @@
 package clickledger.cli.files;
 
+import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.http.Values;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -11,73 +12,63 @@ import java.util.Map;
  *
  * @param namedWidth the number of columns up to the last column that has a name
  */
-record CsvHeader(long line, List<String> names, Map<String, Integer> columns, int namedWidth, String clickIdName) {
-    /** A text that moved into one of these would be refused. */
-    private static final List<String> NEVER_TEXT =
-            List.of("advertiser_id", "ad_id", "event_time", "cost_micros", "action");
-
+record CsvHeader(long line, List<String> names, Map<String, Integer> columns, int namedWidth, boolean hasQuotes) {
     /** It must have each required field, and none twice. */
-    static CsvHeader of(List<String> names, WantedFields fields, long line) throws IOException {
-        Map<String, Integer> columns = new HashMap<>();
-        int namedWidth = 0;
+    static CsvHeader of(Line line, WantedFields fields) throws IOException {
+        List<String> names = namesIn(line);
+        Map<String, Integer> columns = new LinkedHashMap<>();
         for (int i = 0; i < names.size(); i++) {
-            namedWidth = names.get(i).isBlank() ? namedWidth : i + 1;
             String field = fields.named(names.get(i));
             Integer earlier = field == null ? null : columns.put(field, i);
             if (earlier != null) {
-                throw new IOException("the header on line " + line + " has the column " + field + " twice, as "
+                throw new IOException("the header on line " + line.number() + " has the column " + field + " twice, as "
                         + Values.quote(names.get(earlier)) + " and " + Values.quote(names.get(i)) + "; rename one");
             }
         }
         for (String field : fields.required) {
             if (!columns.containsKey(field)) {
-                throw new IOException("the header on line " + line + " has no column " + field);
+                throw new IOException("the header on line " + line.number() + " has no column " + field);
             }
         }
         return new CsvHeader(
-                line, names, columns, namedWidth, names.get(columns.getOrDefault(WantedFields.CLICK_ID, 0)));
+                line.number(),
+                names,
+                columns,
+                line.filledWidth(),
+                !line.quoted().isEmpty());
     }
 
-    /** The number of columns, those without a name included. */
-    int width() {
-        return names.size();
+    /** Files that were joined each bring their byte order mark, which leaves the quotes on the name after it. */
+    static List<String> namesIn(Line line) {
+        return line.values().stream()
+                .map(name -> name.replace("\uFEFF", "").replace("\"", ""))
+                .toList();
+    }
+
+    /** Whether the line has a value or an empty place for each named column, and only empty ones after those. */
+    boolean fits(Line row) {
+        return row.values().size() >= namedWidth && row.filledWidth() <= namedWidth;
     }
 
     /** A report may name the click id above its header: after a label, as in {@code Group by,Click ID}, or as one. */
     boolean mayBeATitle() {
-        int firstNamed = (int) names.stream().takeWhile(String::isBlank).count();
-        return !columns.containsValue(firstNamed)
-                || (columns.size() == 1 && !clickIdName.equals(WantedFields.CLICK_ID));
+        return !columns.containsValue(firstNamed())
+                || (columns.size() == 1 && !clickIdName().equals(WantedFields.CLICK_ID));
     }
 
-    /**
-     * Whether an empty value past the end can't be the last column's own, moved on by a separator in a text. So that column
-     * must have a value, or no text comes before it but a leading id.
-     */
-    boolean allowsPadding(WantedFields fields) {
-        String last = fields.named(names.getLast());
-        return last != null && (fields.required.contains(last) || !hasTextBeforeLast(fields));
+    boolean isRepeatedBy(Line other) {
+        return fits(other) && namesIn(other).subList(0, namedWidth).equals(names.subList(0, namedWidth));
     }
 
-    /** Whether a column before the last named one can hold text, a leading id aside. */
-    boolean hasTextBeforeLast(WantedFields fields) {
-        return names.stream()
-                .limit(namedWidth - 1L)
-                .skip(clickIdColumn() == 0 ? 1 : 0)
-                .map(fields::named)
-                .anyMatch(field -> field == null || !NEVER_TEXT.contains(field));
-    }
-
-    /** Files that were joined each bring their byte order mark. */
-    boolean isRepeatedBy(List<String> values) {
-        return plain(names).equals(plain(values));
-    }
-
-    private static String plain(List<String> values) {
-        return String.join("\n", values).replaceAll("[\uFEFF\"]", "").strip();
+    int firstNamed() {
+        return (int) names.stream().takeWhile(CsvSplitter::isBlank).count();
     }
 
     int clickIdColumn() {
-        return columns.getOrDefault(WantedFields.CLICK_ID, -1);
+        return columns.getOrDefault(WantedFields.CLICK_ID, 0);
+    }
+
+    String clickIdName() {
+        return names.get(clickIdColumn());
     }
 }

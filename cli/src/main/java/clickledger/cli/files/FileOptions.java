@@ -32,9 +32,13 @@ public final class FileOptions {
     private static final char UNDECODED = '\uDFFF';
 
     private static final int LOOK_AHEAD_CHARS = 4096;
-    /** An array, an object that goes on in the next line, or objects joined in a line that may be too long to hold. */
-    private static final Pattern SPREAD_JSON =
-            Pattern.compile("\\[|\\{(\\V*[,{\\[])?\\h*\\R|\\{\\V*\\R\\s*[^\\s{\\uFEFF]|(?=\\V{4000})\\V*}\\h*\\{");
+
+    /**
+     * An array, an object that goes on in the next line, or objects joined in a line that may be too long to hold. Only CR and
+     * LF end a line: Unicode's other line separators may stand within a string.
+     */
+    private static final Pattern SPREAD_JSON = Pattern.compile(
+            "\\[|\\{(.*[,{\\[])?\\h*\n|\\{.*\n\\s*[^\\s{\\uFEFF]|(?=.{4000}).*}\\h*\\{", Pattern.UNIX_LINES);
 
     @Option(
             names = "--zone",
@@ -56,11 +60,32 @@ public final class FileOptions {
             description = "For a file with no byte order mark, such as windows-1252 (default: UTF-8).")
     Charset encoding = UTF_8;
 
+    @Option(
+            names = "--dialect",
+            paramLabel = "NAME",
+            description =
+                    "How CSV is quoted or escaped: ${COMPLETION-CANDIDATES}. Without it, a row that they read differently is refused.")
+    private @Nullable Dialect dialect;
+
+    @Option(
+            names = "--padded",
+            description =
+                    "Take the extra separators that end CSV lines for padding. Only if no unquoted value holds a separator.")
+    boolean padded;
+
     @Option(names = "--dry-run", description = "Print the rows as they were understood, as NDJSON, and send nothing.")
     private boolean dryRun;
 
     public boolean isDryRun() {
         return dryRun;
+    }
+
+    Dialect dialect() {
+        return dialect == null ? Dialect.CSV : dialect;
+    }
+
+    boolean namesADialect() {
+        return dialect != null;
     }
 
     /** Bytes that are not text in the encoding become {@link #UNDECODED}, which makes their row a bad one. */
@@ -85,15 +110,16 @@ public final class FileOptions {
     }
 
     /** The first character tells JSON from CSV. */
-    static RowSource rows(BufferedReader text, WantedFields fields) throws IOException {
+    RowSource rows(Path file, BufferedReader text, WantedFields fields) throws IOException {
         String start = peekAtFirstLine(text);
         if (!start.startsWith("{") && !start.startsWith("[")) {
-            return CsvRows.open(text, fields);
+            return CsvRows.open(text, fields, this, !Files.isRegularFile(file));
         }
         if (start.startsWith("\0", 1)) {
             throw new IOException("it " + NOT_TEXT);
         }
-        return new JsonRows(text, fields, !SPREAD_JSON.matcher(start).lookingAt());
+        return new JsonRows(
+                text, fields, !SPREAD_JSON.matcher(start.replace('\r', '\n')).lookingAt());
     }
 
     /**

@@ -45,18 +45,18 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
         return cell.form() == Cell.Form.PLAIN ? withoutArtifact(field, cell) : cell.text();
     }
 
-    static boolean looksWhole(String text) {
-        return WHOLE.matcher(unsigned(text)).matches()
-                || GROUPED.matcher(unsigned(text)).matches();
-    }
-
-    private static String unsigned(String text) {
-        return text.startsWith("+") ? text.substring(1) : text;
+    /** Whether a field that takes a number or a time has a valid one. */
+    boolean hasNumberOrTime(String field) {
+        try {
+            return (field.equals("event_time") ? optionalTime(field) : optionalWholeNumber(field)) != null;
+        } catch (BadRow _) {
+            return false;
+        }
     }
 
     long wholeNumber(String field) {
         String text = text(field);
-        String unsigned = unsigned(text);
+        String unsigned = text.startsWith("+") ? text.substring(1) : text;
         Matcher grouped = GROUPED.matcher(unsigned);
         if (ONE_MARK.matcher(unsigned).matches() && !(commaGroupsDigits && text.contains(",") && grouped.matches())) {
             throw new BadRow(field + " " + Values.quote(text) + " may have decimals or thousands; write only digits");

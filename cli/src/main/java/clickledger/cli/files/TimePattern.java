@@ -40,6 +40,10 @@ record TimePattern(String text) {
         List<Use> uses = new ArrayList<>();
         List<Integer> sections = new ArrayList<>();
         for (MatchResult token : TOKEN.matcher(text).results().toList()) {
+            if (token.group().matches("n{1,8}")) {
+                throw new IllegalArgumentException("--time-format " + Values.quote(text) + " has " + token.group()
+                        + ", which reads .5 as 5 nanoseconds; write a fraction of a second with an S for each digit");
+            }
             if (token.group().equals("[")) {
                 sections.add(token.start());
             } else if (token.group().equals("]") && !sections.isEmpty()) {

@@ -121,7 +121,8 @@ final class Upload<T> {
 
     private void send(Path file, @Nullable ClickLedgerClient client) throws IOException {
         try (BufferedReader text = options.open(file)) {
-            RowSource source = FileOptions.rows(text, new WantedFields(kind.requiredColumns(), kind.optionalColumns()));
+            RowSource source =
+                    options.rows(file, text, new WantedFields(kind.requiredColumns(), kind.optionalColumns()));
             source.read(new RowSource.Listener() {
                 @Override
                 public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {

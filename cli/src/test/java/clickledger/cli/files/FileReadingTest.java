@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cli.Main;
 import clickledger.server.http.Csv;
 import clickledger.server.http.CsvGuard;
-import clickledger.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -122,7 +121,6 @@ class FileReadingTest {
             aBxQz,     d4e5
             alice,     dave
             Alice,     Dave
-            ad click,  my click
             batch-17,  batch-x9k2
             Alice,     ''
             """)
@@ -163,7 +161,7 @@ class FileReadingTest {
     @CsvSource(delimiter = '|', textBlock = """
             import | click_id,advertiser_id,ad_id,event_time,cost_micros | 0af3,1,1,1799150403000,1 | 2027-01-05,,,,
             import | click_id,advertiser_id,ad_id,event_time,cost_micros | abc,1,1,1799150403000,1  | 2027-01-05
-            void   | click_id                                            | 0af3                     | Suspects
+            void   | click_id                                            | 0af3                     | Our suspects
             void   | click_id                                            | b7                       | Suspects of 5 January
             void   | event_time;click_id                                 | 1799150403000;a1         | sep=;
             void   | click_id,event_time                                 | a1,1799150403000         | Date,2027-01-05
@@ -198,7 +196,7 @@ class FileReadingTest {
             c,1,1,2027-02-30T12:00:03Z,1            | is not a date with a time
             c,1,1,1799150403,1                      | seconds
             c,1,1,1799150403000,1,250,000           | more values than the header has columns
-            c,1,1,1799150403000,250,000,            | more values than the header has columns
+            c,1,1,1799150403000,250,000,            | which could hide one within 'cost_micros'
             c,1,1,1799150403000,25                  | it has 5 values, and the header 6 columns
             c,1,1,1799150403.123,1,                 | looks like epoch seconds
             c,1,9007199254740992.0,1799150403000,1, | ad_id '9007199254740992.0' has been through floating point
@@ -207,7 +205,7 @@ class FileReadingTest {
             """)
     void namesABadRowByItsLineAndReadsTheOthers(String row, String problem) throws IOException {
         String good = "good,1,1,1799150403000,1,\"two\nlines\"\n";
-        assertThat(run("import", "title\n" + HEADER + good + "\n" + row + "\n" + good, ISO_8859_1))
+        assertThat(run("import", "\n" + HEADER + good + "\n" + row + "\n" + good, ISO_8859_1))
                 .isEqualTo(1);
         assertThat(err.toString().lines()).hasSize(2).first().asString().contains("rows.txt:6: ", problem);
         assertThat(out.toString().lines()).hasSize(2);
@@ -354,13 +352,17 @@ class FileReadingTest {
     void aSeparatorInATextDoesNotHideBehindAnEmptyLastValue(String command, String header, String row)
             throws IOException {
         assertThat(run(command, header + "\n" + row, UTF_8)).isOne();
-        assertThat(err.toString()).contains("rows.txt:2: it has more values than the header has columns");
+        assertThat(err.toString()).contains("rows.txt:2: it ends in an extra");
         assertThat(out).hasToString("");
     }
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"click_id,reason\na,bot,", "click_id,event_time,reason\na,1799150403000,,", "n,click_id\nx,a,"})
+            strings = {
+                "click_id,reason,\na,bot,",
+                "click_id,event_time,reason\na,1799150403000,,",
+                "advertiser_id,click_id\n17,a,"
+            })
     void aSeparatorMayEndARowThatCannotHaveShifted(String rows) throws IOException {
         assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
         assertThat(printed("click_id")).containsExactly("a");
@@ -386,8 +388,13 @@ class FileReadingTest {
 
         assertThat(run("import", header + bad + good + bad, UTF_8)).isOne();
 
-        assertThat(printed("click_id")).containsExactly("good");
-        assertThat(err.toString()).contains("rows.txt:2: ", "rows.txt:4: ", "quote any");
+        if (columns.matches("campaign.*,")) {
+            assertThat(out).hasToString("");
+            assertThat(err.toString()).contains("the header on line 1", "quote any");
+        } else {
+            assertThat(printed("click_id")).containsExactly("good");
+            assertThat(err.toString()).contains("rows.txt:2: ", "rows.txt:4: ", "quote any");
+        }
     }
 
     @ParameterizedTest
@@ -412,18 +419,12 @@ class FileReadingTest {
 
         assertThat(run("import", rows, UTF_8, "--zone=UTC")).isOne();
 
-        assertThat(err.toString()).contains("more values than the header");
+        assertThat(err.toString()).contains("rows.txt:2: it ends in an extra");
         assertThat(printed("click_id")).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "2027-01-05 12:00:03,10.0.0.1",
-        "2027-01-05 12:00:03,172.217.160.142",
-        "2027-01-05 12:00:03,web",
-        "2027-01-05T12:00:03Z,9001",
-        "2027-01-05 12:00:03.123,9001"
-    })
+    @CsvSource({"2027-01-05 12:00:03,web", "2027-01-05T12:00:03Z,pub-9001"})
     void aRowThatNoFractionCanHaveShiftedMayEndInAComma(String time, String source) throws IOException {
         String rows = "click_id,event_time,advertiser_id,ad_id,cost_micros,source\na," + time + ",17,4211,250000,"
                 + source + ",\n";
@@ -452,32 +453,75 @@ class FileReadingTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
-            cost_micros,source           ! 250000,10.0.0.1, ! 17,421,1799150403000,250000,10.0.0.1,
-            campaign,cost_micros,source, ! Sale,250000,pub, ! 1,1,1799150403000,Sale, 2027,250000,pub,
+            campaign,cost_micros,source, ! Sale, 2027,250000, ! the header on line 1 ends ! campaign    ! 2027
+            campaign,cost_micros,source  ! Sale, 2027,250000, ! rows.txt:2: it ends       ! campaign    ! 2027
+            cost_micros,source           ! 5,250000,          ! rows.txt:2: it ends       ! cost_micros ! 5
+            cost_micros,source,          ! 5,250000,          ! rows.txt:2: it ends       ! cost_micros ! 5
+            cost_micros,source,          ! 2,50,              ! rows.txt:2: it ends       ! cost_micros ! 2
             """)
-    void aLongRowThatThePaddingCannotHideSparesTheOthers(String columns, String sound, String longer)
-            throws IOException {
-        String rows = "click_id,advertiser_id,ad_id,event_time," + columns + "\na,1,1,1799150403000," + sound + "\nb,"
-                + longer;
+    void aShiftedRowIsRefusedThoughNoOtherBetraysIt(
+            String columns, String values, String place, String column, int cost) throws IOException {
+        String rows = "click_id,advertiser_id,ad_id,event_time," + columns + "\na,1,1,1799150403000," + values;
+
         assertThat(run("import", rows, UTF_8)).isOne();
-        assertThat(printed("click_id")).containsExactly("a");
+        assertThat(out).hasToString("");
+        assertThat(err.toString()).contains(place, "'" + column + "'", "quote any", "--padded");
+
+        assertThat(run("import", rows, UTF_8, "--padded")).isZero();
+        assertThat(out.toString()).contains("\"cost_micros\":" + cost);
     }
 
-    @Test
-    void aRowThatSpillsIntoThePaddingPutsItsLookAlikesInDoubt() throws IOException {
-        assertNoneIsBilledOf("a,1,1,1799150403000,Sale, 2027,250000,\nb,1,1,1799150403000,Sale, 2027,250000,pub\n");
+    @ParameterizedTest
+    @ValueSource(strings = {"Sale, 2027,250000,pub", "Sale,25"})
+    void aRowThatDoesNotFitIsRefusedWhateverTheUserSays(String values) throws IOException {
+        String header = "click_id,advertiser_id,ad_id,event_time,campaign,cost_micros,source,\n";
+        assertThat(run("import", header + "a,1,1,1799150403000," + values, UTF_8, "--padded"))
+                .isOne();
+        assertThat(out).hasToString("");
     }
 
-    @Test
-    @KnownIssue(failsWith = "the costs of shifted rows")
-    void aShiftedRowIsRefusedThoughNoOtherBetraysIt() throws IOException {
-        assertNoneIsBilledOf("a,1,1,1799150403000,Sale, 2027,250000,\n");
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            o\\'neil ! has a backslash ! escaped        ! o'neil
+            o\\'neil ! has a backslash ! csv            ! o\\'neil
+            a\\\\b   ! has a backslash ! escaped        ! a\\b
+            "a\\\\b" ! has a backslash ! quoted-escaped ! a\\b
+            "a1"     ! is in quotes    ! csv            ! a1
+            "a"1     ! is not closed   ! raw            ! "a"1
+            """)
+    void anIdThatDialectsReadDifferentlyNeedsItsDialectNamed(String written, String problem, String dialect, String id)
+            throws IOException {
+        String rows = "click_id\treason\n" + written + "\t\\N\nCORP\\alice\t\"bot, says x\"\n";
+
+        assertThat(run("void", rows, UTF_8)).isOne();
+        assertThat(err.toString()).contains("rows.txt:2: ", problem, "--dialect");
+        assertThat(printed("click_id")).containsExactly("CORP\\alice");
+
+        run("void", rows, UTF_8, "--dialect", dialect);
+        assertThat(printed("click_id").get(1)).isEqualTo(id);
+        assertThat(printed("reason")).startsWith("bot, says x", null);
     }
 
-    private void assertNoneIsBilledOf(String rows) throws IOException {
-        run("import", "click_id,advertiser_id,ad_id,event_time,campaign,cost_micros,source,\n" + rows, UTF_8);
-        assertThat(out.toString()).as("the costs of shifted rows").isEmpty();
-        assertThat(err.toString()).contains("rows.txt:2: ", "quote any");
+    @ParameterizedTest
+    @ValueSource(strings = {"\u2028", "\u2029", "\u0085"})
+    void aUnicodeLineSeparatorInJsonEndsNoLine(String separator) throws IOException {
+        String click = CLICK.replace("Café", "a," + separator + "b");
+        assertThat(run("import", click + "{\"click_id\": \n" + CLICK, UTF_8)).isOne();
+        assertThat(err.toString()).contains("rows.txt:2: it is not one whole JSON object");
+        assertThat(printed("source")).containsExactly("a," + separator + "b", "Café");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "n,         45,        which reads .5 as 5 nanoseconds",
+        "nnn,       450,       which reads .5 as 5 nanoseconds",
+        "nnnnnnnnn, 450000000, 12:00:03.450Z",
+        "SS,        45,        12:00:03.450Z"
+    })
+    void noPatternLosesAFractionOfASecond(String letters, String digits, String result) throws IOException {
+        String rows = "click_id,event_time\na,2027-01-05 12:00:03." + digits;
+        run("void", rows, UTF_8, "--time-format", "uuuu-MM-dd HH:mm:ss." + letters, "--zone", "UTC");
+        assertThat(out.toString() + err).contains(result).hasLineCount(1);
     }
 
     @Test
@@ -493,21 +537,10 @@ class FileReadingTest {
                 }
             }
         }
-        assertThat(run("void", rows.toString(), UTF_8)).as(err.toString()).isZero();
+        assertThat(run("void", rows.toString(), UTF_8, "--padded"))
+                .as(err.toString())
+                .isZero();
         assertThat(printed("click_id")).isEqualTo(ids);
-    }
-
-    @Test
-    void longerRowsAreNamedEvenIfTheShorterOneComesTooLateToHoldThemBack() throws IOException {
-        String header = "click_id,reason,public_reason,\n";
-        String shifted = "a,click farm, says x,\n";
-        assertThat(run("void", header + shifted.repeat(9_999) + "b,bot,", UTF_8))
-                .isOne();
-        assertThat(printed("click_id")).containsExactly("b");
-
-        assertThat(run("void", header + shifted.repeat(10_000) + "b,bot,", UTF_8))
-                .isOne();
-        assertThat(err.toString()).contains("rows.txt:10002: it has fewer values than the rows from line 2 on");
     }
 
     @Test
@@ -541,8 +574,8 @@ class FileReadingTest {
                 "click_id,copy_of\na,b\n0194f6c2-7a10-7cc3-98c4-dc0c00170042,click_id\n0,d",
                 "click_id\na\ncopy_of;click_id\nc;d",
                 "click_id,copy_of\na,b\n[copy_of],[click_id]\nc,d",
-                "copy_of,click_id\nb,a\neclick_id,copy_of\nc,d",
-                "click_id,reason,copy_of\na,bot,b\nreason,1st_seen,click_id\nc,1,d",
+                "reason,click_id\nb,a\neclick_id,copy_of\nc,d",
+                "click_id,advertiser_id,reason\na,17,bot\nreason,2027,click_id\nc,1,d",
                 "click_id,advertiser_id\na,17\nClick ID,campaign\nc,4211",
                 "click_id,copy_of\na,b\ne,fcopy_of,click_id\nc,d",
                 "click_id,copy_of\r\na,b\r\ne,\"f\"copy_of,click_id\r\nc,d",
@@ -612,12 +645,15 @@ class FileReadingTest {
         assertThat(printed("click_id")).as(err.toString()).endsWith("b");
     }
 
+    /** It is byte for byte a second header, with the columns swapped. */
     @Test
-    @KnownIssue(failsWith = "line 2 may be a header")
-    void aBareMacroBesideAnIdInTheFirstColumnEndsNoFile() throws IOException {
-        assertThat(run("void", "click_id,sub_id\na,click_id\nb,x", UTF_8))
-                .as(err.toString())
-                .isZero();
+    void aBareMacroBesideAnIdInTheFirstColumnEndsTheFileUntilItIsGuarded() throws IOException {
+        assertThat(run("void", "click_id,sub_id\na,click_id\nb,x", UTF_8)).isOne();
+        assertThat(err.toString()).contains("line 2 may be a header", "apostrophe");
+        assertThat(out).hasToString("");
+
+        assertThat(run("void", "click_id,sub_id\na,'click_id\nb,x", UTF_8)).isZero();
+        assertThat(printed("click_id")).containsExactly("a", "b");
     }
 
     @ParameterizedTest
@@ -711,7 +747,7 @@ class FileReadingTest {
     @Test
     void aLaterHeaderMustHaveTheColumnsToo() throws IOException {
         String rows =
-                HEADER + "a,1,1,1799150403000,1,\nclick_id,campaign,creative,ts,price,x\nb,2,2,1799150403000,2,\n";
+                HEADER + "a,1,1,1799150403000,1,\nclick_id,campaign,creative,ts,price,source\nb,2,2,1799150403000,2,\n";
         assertThat(run("import", rows, UTF_8)).isEqualTo(1);
         assertThat(err.toString()).contains("the header on line 3 has no column advertiser_id");
         assertThat(printed("click_id")).containsExactly("a");
@@ -764,7 +800,8 @@ class FileReadingTest {
         Random random = new Random(11);
         List<String> ids = new ArrayList<>();
         List<String> sources = new ArrayList<>();
-        List<List<String>> rows = new ArrayList<>(List.of(List.of(HEADER.strip().split(","))));
+        List<List<String>> rows =
+                new ArrayList<>(List.of(List.of((HEADER.strip() + ",received_at,status").split(","))));
         for (int i = 0; i < 20_000; i++) {
             ids.add(joined(random, pieces, pieces));
             sources.add(joined(random, pieces, inSourcesOnly));
@@ -774,7 +811,9 @@ class FileReadingTest {
                     "1",
                     "1799150403000",
                     "1",
-                    CsvGuard.guarded("source", sources.getLast())));
+                    CsvGuard.guarded("source", sources.getLast()),
+                    "1799150404000",
+                    "click"));
         }
         String listing = new String(Csv.guardedRows(rows), UTF_8);
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param at the stamp of the change
  * @param salt the click shard that counted it
  */
-record Cause(
+public record Cause(
         Change.Kind change,
         Instant at,
         String salt,
@@ -32,7 +32,7 @@ record Cause(
         @Nullable String source,
         @Nullable CausingVerdict verdict) {
 
-    static final List<String> COLUMNS = List.of(
+    public static final List<String> COLUMNS = List.of(
             "change",
             "at",
             "salt",
@@ -47,7 +47,7 @@ record Cause(
             "public_reason");
 
     /** Only staff are told who gave it, and its {@code reason}. */
-    record CausingVerdict(
+    public record CausingVerdict(
             String verdictId,
             Verdict.Action action,
             @Nullable String reason,

@@ -1,0 +1,204 @@
+package clickledger.cli.files;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits text into lines of values. It never waits for text past a line's end, since a pipe may have none yet, and after a
+ * broken quote it goes on with the next line.
+ */
+final class CsvSplitter {
+    /**
+     * One line, or several if a value has line breaks.
+     *
+     * @param text as it was written, without its line end
+     * @param quoted the columns whose values were in quotes
+     * @param problem why it can't be split, which leaves it no values
+     */
+    record Line(
+            long number,
+            String text,
+            List<String> values,
+            BitSet quoted,
+            @Nullable String problem) {
+        /** The number of values, less the empty ones at the end. */
+        int filledWidth() {
+            int width = values.size();
+            while (width > 0 && isBlank(values.get(width - 1))) {
+                width--;
+            }
+            return width;
+        }
+
+        boolean isEmpty() {
+            return problem == null && filledWidth() == 0;
+        }
+    }
+
+    private static final int MAX_LINE_CHARS = 16_000_000;
+    private static final int END = -1;
+    static final String ESCAPE_LETTERS = "bfnrtv0";
+    private static final String ESCAPED_CONTROLS = "\b\f\n\r\t\13\0";
+    private static final String BROKEN_QUOTE = "a quote (\") is not closed at the end of its value; double the quotes"
+            + " within a value and put it in quotes, or name the file's --dialect";
+
+    private final Reader source;
+    private final char separator;
+    private final Dialect dialect;
+    private final char[] piece = new char[8192];
+
+    /** Holds all of the present line, from {@link #start} on. */
+    private final StringBuilder text = new StringBuilder();
+
+    private int start;
+    private int position;
+    private long number;
+    private boolean afterCarriageReturn;
+
+    /** A terminal reports the end only once. */
+    private boolean hasEnded;
+
+    CsvSplitter(Reader source, char separator, Dialect dialect, long firstNumber) {
+        this.source = source;
+        this.separator = separator;
+        this.dialect = dialect;
+        this.number = firstNumber;
+    }
+
+    static Line split(String line, char separator, Dialect dialect, long number) throws IOException {
+        return new CsvSplitter(new StringReader(line), separator, dialect, number).next(Integer.MAX_VALUE);
+    }
+
+    static boolean isBlank(String value) {
+        return value.chars().allMatch(c -> Character.isWhitespace(c) || Character.isSpaceChar(c));
+    }
+
+    boolean hasNext() throws IOException {
+        passLineFeed();
+        return peek() != END;
+    }
+
+    /** Whether some of another line has arrived. */
+    boolean isReady() throws IOException {
+        if (position < text.length() || source.ready()) {
+            passLineFeed();
+        }
+        return position < text.length() || source.ready();
+    }
+
+    /** @param columns a quote in a later column must close on its own line, or stray ones could join rows without end */
+    Line next(int columns) throws IOException {
+        start = position;
+        List<String> values = new ArrayList<>();
+        BitSet quoted = new BitSet();
+        String problem = null;
+        try {
+            do {
+                skipSpace();
+                boolean inQuotes = dialect.hasQuotes() && take('"');
+                quoted.set(values.size(), inQuotes);
+                values.add(inQuotes ? quotedValue(values.size() < columns) : bareValue());
+            } while (take(separator));
+        } catch (BadRow broken) {
+            problem = broken.getMessage();
+            values.clear();
+            position = start;
+            while (!endsLine(peek())) {
+                position++;
+            }
+        }
+        Line line = new Line(number, text.substring(start, position), values, quoted, problem);
+        afterCarriageReturn = read() == '\r';
+        number += text.substring(start, position).lines().count();
+        return line;
+    }
+
+    private String bareValue() throws IOException {
+        StringBuilder value = new StringBuilder();
+        while (!endsValue(peek())) {
+            append(value, read(), dialect == Dialect.ESCAPED);
+        }
+        return value.toString().trim();
+    }
+
+    private String quotedValue(boolean mayHaveLines) throws IOException {
+        StringBuilder value = new StringBuilder();
+        for (int next = read(); next != '"' || take('"'); next = read()) {
+            if (next == END || (endsLine(next) && !mayHaveLines) || position - start >= MAX_LINE_CHARS) {
+                throw new BadRow(BROKEN_QUOTE);
+            }
+            append(value, next, dialect == Dialect.QUOTED_ESCAPED);
+        }
+        skipSpace();
+        if (!endsValue(peek())) {
+            throw new BadRow(BROKEN_QUOTE);
+        }
+        return value.toString();
+    }
+
+    /** {@code \N} stays as it is, since it is a mark for no value in every dialect. */
+    private void append(StringBuilder value, int character, boolean hasEscapes) throws IOException {
+        if (character != '\\' || !hasEscapes || peek() == 'N') {
+            value.append((char) character);
+            return;
+        }
+        int escaped = read();
+        int control = ESCAPE_LETTERS.indexOf(escaped);
+        if (escaped == END || (control < 0 && Character.isLetterOrDigit(escaped))) {
+            throw new BadRow("a backslash (\\) starts no escape that --dialect " + dialect + " knows; double it");
+        }
+        value.append(control < 0 ? (char) escaped : ESCAPED_CONTROLS.charAt(control));
+    }
+
+    private void skipSpace() throws IOException {
+        while (peek() <= ' ' && !endsValue(peek())) {
+            position++;
+        }
+    }
+
+    private void passLineFeed() throws IOException {
+        if (afterCarriageReturn && peek() == '\n') {
+            position++;
+        }
+        afterCarriageReturn = false;
+    }
+
+    private boolean endsValue(int character) {
+        return character == separator || endsLine(character);
+    }
+
+    private static boolean endsLine(int character) {
+        return character == '\n' || character == '\r' || character == END;
+    }
+
+    private boolean take(char expected) throws IOException {
+        return peek() == expected && read() == expected;
+    }
+
+    private int read() throws IOException {
+        return peek() == END ? END : text.charAt(position++);
+    }
+
+    private int peek() throws IOException {
+        if (position == text.length() && !hasEnded) {
+            text.delete(0, start);
+            position -= start;
+            start = 0;
+            if (position > MAX_LINE_CHARS + piece.length) {
+                throw new IOException("line " + number + " has over " + MAX_LINE_CHARS + " characters");
+            }
+            try {
+                text.append(piece, 0, Math.max(0, source.read(piece)));
+            } catch (IOException e) {
+                throw new IOException("it can't be read past line " + (number - 1) + ": " + e.getMessage(), e);
+            }
+            hasEnded = position == text.length();
+        }
+        return position < text.length() ? text.charAt(position) : END;
+    }
+}

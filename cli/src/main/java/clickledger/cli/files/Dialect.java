@@ -1,0 +1,78 @@
+package clickledger.cli.files;
+
+import clickledger.cli.files.CsvSplitter.Line;
+import clickledger.server.explain.Cause;
+import clickledger.server.http.Values;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** How a CSV file writes a value that holds a separator, a quote or a line break. */
+enum Dialect {
+    /** RFC 4180: in quotes, with the quotes within it doubled. A backslash is ordinary text. */
+    CSV,
+    /** With backslash escapes, as in the text formats of databases. A quote is ordinary text. */
+    ESCAPED,
+    /** In quotes, with backslash escapes within them. */
+    QUOTED_ESCAPED,
+    /** It can't. Quotes and backslashes are ordinary text. */
+    RAW;
+
+    /** No writer of escapes leaves a backslash before another letter or digit, as in {@code CORP\alice}. */
+    private static final Pattern ESCAPE =
+            Pattern.compile("\\\\(?![\\p{Alnum}&&[^" + CsvSplitter.ESCAPE_LETTERS + "]])");
+
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;|\t\r\n]|^\\z");
+
+    /** How the headers of {@code clicks} and of {@code causes.csv} begin. Those files are known to be {@link #CSV}. */
+    private static final List<String> OWN_HEADERS = List.of(
+            "click_id,advertiser_id,ad_id,event_time,cost_micros,source,received_at,status",
+            String.join(",", Cause.COLUMNS));
+
+    /** For a row that was split as {@link #CSV} since no dialect was named: why another might read it otherwise, or null. */
+    static @Nullable String doubt(Line row, CsvHeader header, char separator) {
+        for (Map.Entry<String, Integer> read : header.columns().entrySet()) {
+            int column = read.getValue();
+            String value = column < row.values().size() ? row.values().get(column) : "";
+            if (value.indexOf('\\') >= 0 && ESCAPE.matcher(value).find() && !isOwn(header, separator)) {
+                return read.getKey() + " " + Values.quote(value)
+                        + " has a backslash, which may be an escape; use --dialect "
+                        + (row.quoted().get(column) ? QUOTED_ESCAPED : ESCAPED) + " if it is, or else --dialect csv";
+            }
+            if (quotesMayBeText(header, separator)
+                    && row.quoted().get(column)
+                    && (column == header.clickIdColumn()
+                            || !NEEDS_QUOTES.matcher(value).find())) {
+                return read.getKey() + " " + Values.quote(value) + " is in quotes, which may be part of it;"
+                        + " use --dialect escaped or raw if they are, or else --dialect csv";
+            }
+        }
+        return null;
+    }
+
+    /** Databases write tabs and bars with no quoting. */
+    static boolean quotesMayBeText(CsvHeader header, char separator) {
+        return !header.hasQuotes() && (separator == '\t' || separator == '|');
+    }
+
+    /** Whether a line that is no whole row in {@link #CSV} could go on in the next line, in a dialect with escapes. */
+    static boolean mayContinue(Line line) {
+        return line.text().endsWith("\\") || line.text().contains("\\\"");
+    }
+
+    private static boolean isOwn(CsvHeader header, char separator) {
+        return OWN_HEADERS.stream().anyMatch(String.join(String.valueOf(separator), header.names())::startsWith);
+    }
+
+    boolean hasQuotes() {
+        return this == CSV || this == QUOTED_ESCAPED;
+    }
+
+    /** As {@code --dialect} takes it. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}
