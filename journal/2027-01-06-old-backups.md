@@ -1,5 +1,7 @@
 # A nightly backup after five years
 
+Partly superseded by [the scrubbing of backups](decisions/scrubbing-backups.md).
+
 ## The problem
 
 A backup copied only what was new, but looked at everything. For each shard it parsed every day's manifest three times, asked for the size

@@ -14,6 +14,6 @@ gives the node other shards, would leave the old state under the new name.
 **What lost.** A marker file of its own is one more format. A label with its final id would be simpler, but a kept copy of the restored folder would then pass
 for the founder's first disk. Emptying the folder first could delete a backup that was named by mistake.
 
-**Left.** A folder that the last release restored, and that no node has started on, has no label and is still believed.
+**Later.** A folder that 0.2.0 restored, and that no node has started on, has no label, and was still believed. A folder with checkpoints but neither a log nor a label is now refused, since restoring again is cheap.
 
 **Test.** `FolderOwnerTest.aFolderThatWasRestoredForAnotherClusterIsRefusedUntilItIsRestoredAgain`.

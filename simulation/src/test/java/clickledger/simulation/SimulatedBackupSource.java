@@ -68,6 +68,11 @@ final class SimulatedBackupSource implements BackupSource {
     }
 
     @Override
+    public List<Integer> voters(ShardId shard) {
+        return shards.votingNodes(shard);
+    }
+
+    @Override
     public Optional<Checkpoint> checkpoint(ShardId shard, int node) {
         return once(new RemoteReplica(shards, shard, node).checkpoint());
     }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -250,7 +251,7 @@ class BackupAndRestoreTest {
 
     @Test
     void aDamagedBackupIsRefusedByNameAndTheRestoreCanBeRepeated(@TempDir Path out) throws IOException {
-        Path file = backedUp("attempts-click-0-0000000000");
+        Path file = newestArchiveFile();
         byte[] sound = damage(file);
         try {
             Command restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
@@ -273,6 +274,71 @@ class BackupAndRestoreTest {
         assertThat(clickledger("restore --from", backups, "--dir", folder.resolve("old"))
                         .err())
                 .contains("holds a cluster already");
+    }
+
+    @Test
+    void theNextBackupMendsRotAndARestoreGoesOnWithoutASealedDaysFile(@TempDir Path out) throws IOException {
+        Path own = out.resolve("backups");
+        Instant later = FIRST_NOON.plus(Duration.ofDays(3));
+        Path file;
+        try (ManualCluster old = new ManualCluster(out.resolve("old"), FIRST_NOON.toString(), Map.of("shards", "1"))) {
+            old.store("/v1/clicks", clicks("first", FIRST_NOON));
+            old.setClock(later);
+            old.awaitSeal("2027-01-07");
+            Object[] arguments = {own, "--dir", old.local().directory()};
+            clickledger("backup --out", arguments).succeeded();
+            file = archiveFiles(own).getFirst();
+            byte[] sound = damage(file);
+
+            assertThat(clickledger("backup --out", arguments).succeeded().err()).contains("check its disk");
+            assertThat(file).hasBinaryContent(sound);
+        }
+        damage(file);
+        String name = file.getFileName().toString().replaceFirst(".*attempts", "attempts");
+
+        Command restore = clickledger("restore --json --from", own, "--dir", out.resolve("new"), "--port", Ports.free())
+                .succeeded();
+
+        assertThat(restore.lastLineAsJson().required("lost_files").valueStream().map(JsonNode::asString))
+                .containsExactly("click-0/" + name);
+        try (ManualCluster restored = new ManualCluster(LocalCluster.open(out.resolve("new")), later)) {
+            assertThat(restored.awaitSeal(SEALED_DAY).required("clicks").asInt())
+                    .isEqualTo(CLICKS);
+            restored.store("/v1/clicks", clicks("new", later));
+            eventually()
+                    .until(() -> clickledger("status --dir", out.resolve("new"))
+                            .out()
+                            .contains(name));
+
+            Command backup = clickledger("backup --out", out.resolve("next"), "--dir", out.resolve("new"));
+            assertThat(backup.exitCode()).isOne();
+            assertThat(backup.err()).contains("snapshot 000001 was taken", name);
+
+            clickledger(
+                            "gap --dir",
+                            out.resolve("new"),
+                            "--accept",
+                            restore.lastLineAsJson()
+                                    .required("complete_through")
+                                    .asString())
+                    .succeeded();
+            restored.setClock(later.plus(Duration.ofDays(1)));
+            assertThat(restored.awaitSeal("2027-01-08").required("clicks").asInt())
+                    .isEqualTo(CLICKS);
+        }
+    }
+
+    private static Path newestArchiveFile() throws IOException {
+        return archiveFiles(backups).getLast();
+    }
+
+    /** Of the first click shard, oldest first. */
+    private static List<Path> archiveFiles(Path backup) throws IOException {
+        try (Stream<Path> files = Files.list(backup.resolve("click-0"))) {
+            return files.filter(file -> file.toString().contains("attempts-"))
+                    .sorted(Comparator.comparing(file -> file.toString().replaceFirst(".*attempts-", "")))
+                    .toList();
+        }
     }
 
     @Test

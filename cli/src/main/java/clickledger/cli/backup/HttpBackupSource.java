@@ -12,6 +12,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,11 +50,16 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
 
     @Override
     public List<Integer> nodes(ShardId shard) {
-        return client.get(path(shard))
-                .required("nodes")
-                .valueStream()
-                .map(JsonNode::asInt)
-                .toList();
+        return ids(client.get(path(shard)).required("nodes"));
+    }
+
+    @Override
+    public List<Integer> voters(ShardId shard) {
+        return ids(client.get(path(shard)).path("voters"));
+    }
+
+    private static List<Integer> ids(JsonNode list) {
+        return list.valueStream().map(JsonNode::asInt).toList();
     }
 
     @Override
@@ -76,7 +82,8 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
                 "?node=" + node + "&size=" + file.sizeBytes() + "&piece=" + (offset / RemoteReplica.PIECE_BYTES + 1);
         Response answer = client.request("GET", path(shard) + "/files/" + file.name() + query, null);
         if (answer.status() != 200) {
-            throw new IOException("node " + node + " answers " + answer.status() + " for " + file.name());
+            String problem = "node " + node + " answers " + answer.status() + " for " + file.name();
+            throw answer.status() == 404 ? new FileNotFoundException(problem) : new IOException(problem);
         }
         return answer.body();
     }

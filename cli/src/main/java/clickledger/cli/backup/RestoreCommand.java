@@ -5,6 +5,7 @@ import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.LostFiles;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -34,7 +35,10 @@ public final class RestoreCommand implements Callable<Integer> {
             String oldClusterId,
             String completeThrough,
             List<String> workingTokens,
-            List<String> revivedTokens) {}
+            List<String> revivedTokens,
+            List<String> lostFiles) {}
+
+    private final LostFiles lost = new LostFiles();
 
     @Mixin
     private Output output;
@@ -68,7 +72,7 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (configDir != null && localDir == null && snapshot == null && settings.isEmpty()) {
             NodeConfig config = NodeConfig.read(configDir);
             restore = Restore.forNode(new BackupFolder(from), config);
-            restore.seed(config, NodeFiles.firstDisks(config).orElse(null));
+            restore.seed(config, NodeFiles.firstDisks(config).orElse(null), lost);
         } else {
             throw new ConfigException("give either --dir, or --config without --snapshot and --set");
         }
@@ -80,7 +84,8 @@ public final class RestoreCommand implements Callable<Integer> {
                         restore.snapshot().spec().clusterId(),
                         through,
                         restore.workingTokens(),
-                        restore.revivedTokens()),
+                        restore.revivedTokens(),
+                        lost.names()),
                 this::describe);
         return 0;
     }
@@ -90,6 +95,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 "Restored snapshot %s, which is complete up to %s. The cluster seals nothing until you have"
                         + " started it and accepted that with: clickledger gap",
                 done.snapshot(), done.completeThrough());
+        if (!done.lostFiles().isEmpty()) {
+            output.line(
+                    "Warning: these files are missing or damaged in the backup, and were left out: %s. The cluster rebuilds those"
+                            + " that it can. It refuses what would read the others, and its status names them.",
+                    some(done.lostFiles()));
+        }
         if (!done.workingTokens().isEmpty()) {
             output.line(
                     "These tokens are suspended, since they may have been revoked after that time: %s. Revoke any that were, and then run: clickledger token accept",
@@ -122,7 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Durable.replace(directory.resolve(LocalCluster.RESTORE_MARK), new byte[0]);
         EarlierAttempt.discard(directory, output);
         for (LocalNode node : LocalCluster.write(directory, port, founding).nodes()) {
-            restore.seed(NodeConfig.read(node.configDir()), null);
+            restore.seed(NodeConfig.read(node.configDir()), null, lost);
         }
         new LocalDisk(directory).delete(LocalCluster.RESTORE_MARK);
         return restore;

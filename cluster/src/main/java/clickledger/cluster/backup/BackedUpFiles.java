@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.host.ScrubProgress;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.CheckpointPart;
@@ -35,6 +36,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
     private record Candidates(List<FileRef> files) {}
 
     static final String CANDIDATES = "to-prune";
+    static final String SCRUBBED = "scrubbed";
 
     private static final int FORMAT = 1;
     private static final int PIECE_BYTES = 1 << 20;
@@ -91,6 +93,19 @@ record BackedUpFiles(Disk disk, ShardId shard) {
         return CheckpointPart.namedIn(file.name(), content.toByteArray());
     }
 
+    ScrubProgress scrubProgress() throws IOException {
+        return SmallFile.readUnlessDamaged(disk, SCRUBBED + "/" + shard, FORMAT, ScrubProgress.class)
+                .orElse(ScrubProgress.NONE);
+    }
+
+    void save(ScrubProgress progress) throws IOException {
+        if (progress.equals(ScrubProgress.NONE)) {
+            disk.delete(SCRUBBED + "/" + shard);
+        } else {
+            SmallFile.write(disk, SCRUBBED + "/" + shard, FORMAT, progress);
+        }
+    }
+
     /** Notes a checkpoint's files for the next pruning, durably, so that no crash leaves them for good. */
     void mayBecomeUnneeded(List<FileRef> listed) throws IOException {
         long last = notes().stream().mapToLong(Long::parseLong).max().orElse(0);
@@ -132,7 +147,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
     }
 
     /** Opening it discards drafts, which a restore must not do to a backup that runs meanwhile. */
-    private FileStore openStore() {
+    FileStore openStore() {
         return disk.openPlainStore(shard.toString());
     }
 

@@ -5,12 +5,14 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,9 @@ import java.util.function.Function;
  * a round starts again if a replica drops a file under it. The caller keeps other backups out of the folder.
  */
 public final class Backup {
-    public record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
+    /** Of the {@code lostFiles}, neither the folder nor a replica has a sound copy. They are paths in the folder. */
+    public record Result(
+            String snapshot, String completeThrough, long copiedFiles, long copiedBytes, List<String> lostFiles) {}
 
     private static final int MAX_ROUNDS = 8;
     private static final Duration HOLD = Duration.ofMinutes(2);
@@ -45,9 +49,10 @@ public final class Backup {
         spec = source.spec();
     }
 
-    /** With {@code recheck} it reads the files that the folder has already, and fetches the damaged ones again. */
+    /** With {@code recheck} it reads all the files that the folder has already, and otherwise a share. It fetches the damaged ones again. */
     public Result take(int keep, boolean recheck) throws IOException {
         prepare(recheck);
+        boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
         folder.makeRoom(keep);
         source.forEach(spec.allShards(), shard -> {
             Optional<Checkpoint> existing = checkpoint(shard, 0);
@@ -57,12 +62,50 @@ public final class Backup {
         });
         Snapshot snapshot = fittingSnapshot();
         String name = folder.add(snapshot, source.formatVersion());
-        folder.prune(keep, progress);
+        scrub(snapshot, hasUnreadFiles);
+        // Otherwise only an older snapshot may be fit to restore.
+        if (unsealedLoss(snapshot).isEmpty()) {
+            folder.prune(keep, progress);
+        }
         return new Result(
                 name,
                 Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(),
                 shards.values().stream().mapToLong(ShardBackup::copiedFiles).sum(),
-                shards.values().stream().mapToLong(ShardBackup::copiedBytes).sum());
+                shards.values().stream().mapToLong(ShardBackup::copiedBytes).sum(),
+                shards.entrySet().stream()
+                        .flatMap(shard -> shard.getValue().lacking().stream()
+                                .map(named -> folder.pathOf(shard.getKey(), named.file())))
+                        .distinct()
+                        .sorted()
+                        .toList());
+    }
+
+    /** After the snapshot, so that it delays none. */
+    private void scrub(Snapshot snapshot, boolean readsShare) {
+        source.forEach(spec.allShards(), shard -> {
+            ShardBackup backup = Objects.requireNonNull(shards.get(shard));
+            long before = backup.copiedFiles();
+            try {
+                new BackupScrub(folder.files(shard), backup).run(snapshot.of(shard), readsShare);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            if (backup.copiedFiles() > before) {
+                progress.accept("the folder had lost or damaged " + (backup.copiedFiles() - before)
+                        + " of the files of " + shard + ", which have been copied again; check its disk");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private Optional<String> unsealedLoss(Snapshot snapshot) {
+        SealedFiles sealed = new SealedFiles(snapshot);
+        return shards.entrySet().stream()
+                .flatMap(shard -> shard.getValue().lacking().stream()
+                        .filter(named -> !sealed.contains(shard.getKey(), named))
+                        .map(named -> "no replica of " + shard.getKey() + " has a sound copy of "
+                                + named.file().name()))
+                .min(Comparator.naturalOrder());
     }
 
     private void prepare(boolean recheck) throws IOException {
@@ -119,7 +162,7 @@ public final class Backup {
                         spec.allShards().stream().map(taken::get).toList(),
                         spec.manualClock() ? 0 : source.leaptMs(),
                         askedAtMs);
-                problem = snapshot.misfit();
+                problem = snapshot.misfit().or(() -> unsealedLoss(snapshot));
                 if (problem.isEmpty()) {
                     return snapshot;
                 }

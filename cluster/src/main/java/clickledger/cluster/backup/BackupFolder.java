@@ -16,6 +16,7 @@ import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -62,7 +63,7 @@ public record BackupFolder(Disk disk) {
 
     /**
      * Creates the folder if need be, and keeps any other backup out until closed. It refuses a folder that is in use for
-     * something else. The folder itself may be another user's mount point, so it is the shards' folders that keep others out.
+     * something else.
      */
     public static Closeable lock(Path directory) throws IOException {
         if (!Files.exists(directory)) {
@@ -72,12 +73,28 @@ public record BackupFolder(Disk disk) {
         if (folder.snapshots().isEmpty()) {
             folder.requireOnlyOwnFiles();
         }
-        for (String name : folder.disk.list("")) {
+        return FolderLock.take(directory.resolve(LOCK), "another backup is writing to " + directory);
+    }
+
+    /**
+     * The folder itself may be another user's mount point, so it is the shards' folders that keep others out. On a share whose modes
+     * are set by its mount, an open backup is still better than none.
+     */
+    public static void keepToOwner(Path directory, Consumer<String> warn) throws IOException {
+        List<String> open = new ArrayList<>();
+        for (String name : new LocalDisk(directory).list("")) {
             if (SHARD_FOLDER.matcher(name).matches()) {
-                Durable.keepToOwner(directory.resolve(name));
+                try {
+                    Durable.keepToOwner(directory.resolve(name));
+                } catch (FileSystemException _) {
+                    open.add(name);
+                }
             }
         }
-        return FolderLock.take(directory.resolve(LOCK), "another backup is writing to " + directory);
+        if (!open.isEmpty()) {
+            warn.accept("other users may be able to read the clicks in " + directory + ", since the mode of "
+                    + String.join(", ", open) + " can't be changed to 700; restrict the mount or the folder above");
+        }
     }
 
     /** Oldest first. */

@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
@@ -21,13 +22,20 @@ public interface BackupSource {
     /** Those that serve the shard now. */
     List<Integer> nodes(ShardId shard);
 
+    /** Those that have a replica of the shard, be they up or not. None if that is unknown. */
+    List<Integer> voters(ShardId shard);
+
     /** Nothing if the node has none, or doesn't answer. */
     Optional<Checkpoint> checkpoint(ShardId shard, int node);
 
     /** Has the shard's replicas take a checkpoint, and returns the index that it will have at least. */
     long askForCheckpoint(ShardId shard);
 
-    /** Unchecked. The offset is a multiple of {@link clickledger.cluster.host.RemoteReplica#PIECE_BYTES}. */
+    /**
+     * Unchecked. The offset is a multiple of {@link RemoteReplica#PIECE_BYTES}.
+     *
+     * @throws java.io.FileNotFoundException if the node says that it has no such file
+     */
     byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException;
 
     /** Makes the click shards keep the batches that they deliver. It replaces any earlier hold. */

@@ -4,6 +4,7 @@ import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.NamedFile;
 import clickledger.cluster.host.Seeding;
 import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.identity.FirstDisks;
@@ -12,6 +13,7 @@ import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.backup.Snapshot;
+import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.DamagedFileException;
@@ -25,6 +27,8 @@ import clickledger.core.tokens.TokenTable;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -116,6 +120,17 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     /** Reads these shards' files through, and throws if one is damaged. A restore that this one replaces may be their only sound copy. */
     public void check(List<ShardId> shards) throws IOException {
+        try {
+            readThrough(shards);
+        } catch (DamagedFileException | UnreadableException e) {
+            throw new IOException(
+                    e.getMessage() + ". The earlier restore may have the only sound copy, so it was not replaced;"
+                            + " to go on without that file, restore into an empty folder",
+                    e);
+        }
+    }
+
+    private void readThrough(List<ShardId> shards) throws IOException {
         for (ShardId shard : shards) {
             BackedUpFiles backedUp = folder.files(shard);
             for (FileRef listed : snapshot.of(shard).files()) {
@@ -132,7 +147,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
      *
      * @param early what the node has recorded, if it was started before its restore
      */
-    public void seed(NodeConfig config, @Nullable FirstDisks early) throws IOException {
+    public void seed(NodeConfig config, @Nullable FirstDisks early, LostFiles lost) throws IOException {
         if (early != null && early.agreed()) {
             throw new ConfigException(
                     "the cluster has been founded with this node, so it is too late to restore it. If most"
@@ -144,7 +159,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         DataFolder.take(config, data -> {
                     Seeding seeding = new Seeding(config, data);
                     try (ColdSeeding cold = new ColdSeeding(seeding, snapshot)) {
-                        seed(seeding, diskId, cold);
+                        seed(seeding, diskId, cold, lost);
                         cold.dropEarlierLinks();
                     }
                 })
@@ -153,29 +168,50 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     /** Leaves every file on the given disk. */
     public void seed(Seeding seeding) throws IOException {
-        seed(seeding, 0, (_, _, _) -> {});
+        seed(seeding, 0, (_, _, _) -> {}, new LostFiles());
     }
 
-    private void seed(Seeding seeding, long diskId, Placing placing) throws IOException {
+    private void seed(Seeding seeding, long diskId, Placing placing, LostFiles lost) throws IOException {
         if (seeding.replacesRestore(diskId)) {
             check(seeding.shards());
         }
         seeding.begin(diskId);
+        SealedFiles sealed = new SealedFiles(snapshot);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);
             try (Disk.Store store = seeding.openStore(shard)) {
-                for (FileRef listed : checkpoint.files()) {
-                    backedUp.restore(listed, store);
-                    placing.place(shard, listed, listed);
-                    for (FileRef named : backedUp.namedBy(listed)) {
-                        backedUp.restore(named, store);
-                        placing.place(shard, listed, named);
+                Deque<NamedFile> due = new ArrayDeque<>();
+                checkpoint.files().forEach(listed -> due.add(new NamedFile(listed, listed)));
+                while (!due.isEmpty()) {
+                    NamedFile next = due.removeFirst();
+                    FileRef file = next.file();
+                    if (copy(backedUp, file, store, sealed.contains(shard, next) || ClickShard.canRebuild(file))) {
+                        placing.place(shard, next.listed(), file);
+                        backedUp.namedBy(file).reversed().forEach(named -> due.addFirst(new NamedFile(named, file)));
+                    } else {
+                        lost.add(shard, file);
                     }
                 }
             }
             seeding.install(
                     shard, shard.equals(ShardId.CONTROL) ? controlState() : checkpoint.state(), checkpoint.files());
+        }
+    }
+
+    private static boolean copy(BackedUpFiles backedUp, FileRef file, FileStore into, boolean mayLack)
+            throws IOException {
+        try {
+            backedUp.restore(file, into);
+            return true;
+        } catch (DamagedFileException | UnreadableException e) {
+            if (mayLack) {
+                return false;
+            }
+            throw new IOException(
+                    e.getMessage() + ". No cluster could go on without that file; put a sound copy in its"
+                            + " place, or choose an older snapshot",
+                    e);
         }
     }
 

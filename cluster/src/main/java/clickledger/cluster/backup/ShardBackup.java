@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.host.NamedFile;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -8,12 +9,14 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +28,9 @@ final class ShardBackup {
     /** So that a file which was deleted from the folder comes back by itself: after at most 115 backups, at five years. */
     private static final int OLD_PARTS_LOOKED_AT = 16;
 
+    /** Past so many it notes only one for each day. The others are met again in their turn. */
+    private static final int MAX_LACKING = 1000;
+
     private final BackupSource source;
     private final BackedUpFiles files;
     private final boolean recheck;
@@ -32,8 +38,14 @@ final class ShardBackup {
     /** Files of checkpoints that are in the folder, with all that they name. */
     private final Set<FileRef> whole = new HashSet<>();
 
+    private final Set<NamedFile> lacking = new LinkedHashSet<>();
+
+    /** The nodes that turned out to have no sound copy of the file that was last asked for. */
+    private final Set<Integer> without = new HashSet<>();
+
     private final Map<Integer, Integer> failuresByNode = new HashMap<>();
     private @Nullable String problem;
+    private String lastFailure = "";
     private long copiedFiles;
     private long copiedBytes;
 
@@ -52,9 +64,11 @@ final class ShardBackup {
         }
     }
 
-    /** It goes on past a file that it can't get, and says why it could not get the first. */
+    /** It goes on past a file that it can't get. Unless the cluster has lost that too, it says why it could not get the first. */
     Optional<String> copy(Checkpoint checkpoint) {
         problem = null;
+        Set<FileRef> needed = Set.copyOf(checkpoint.files());
+        lacking.removeIf(named -> !named.isAmong(needed));
         List<FileRef> wanted = checkpoint.files().stream()
                 .filter(file -> !whole.contains(file))
                 .toList();
@@ -64,13 +78,15 @@ final class ShardBackup {
         try {
             FileStore store = files.openToAdd(checkpoint.files());
             // The replicas may drop any of these soon, but never what a part names.
-            List<FileRef> present =
-                    wanted.stream().filter(file -> get(file, store)).toList();
+            List<FileRef> present = wanted.stream()
+                    .filter(file ->
+                            get(new NamedFile(file, file), store) && !lacking.contains(new NamedFile(file, file)))
+                    .toList();
             for (FileRef listed : present) {
-                long lacking = namedBy(listed, store).stream()
-                        .filter(file -> !get(file, store))
+                long failed = namedBy(listed, store).stream()
+                        .filter(file -> !get(new NamedFile(file, listed), store))
                         .count();
-                if (lacking == 0) {
+                if (failed == 0) {
                     whole.add(listed);
                 }
             }
@@ -78,6 +94,22 @@ final class ShardBackup {
             throw new UncheckedIOException(e);
         }
         return Optional.ofNullable(problem);
+    }
+
+    /** Reads a file through, and copies it again if need be. Says whether the folder now has it. */
+    boolean verify(NamedFile named) {
+        boolean has = files.has(named.file(), true) || download(named.file(), files.openStore());
+        if (has) {
+            lacking.remove(named);
+        } else {
+            noteLacking(named);
+        }
+        return has;
+    }
+
+    /** The files of which neither the folder nor a replica has a sound copy. */
+    List<NamedFile> lacking() {
+        return List.copyOf(lacking);
     }
 
     /** The files that a part names. It adds nothing to the folder, which may be another history's. */
@@ -140,12 +172,43 @@ final class ShardBackup {
         }
     }
 
-    private boolean get(FileRef file, FileStore store) {
-        return files.has(file, recheck) || download(file, store);
+    /** Says whether that is all that can be done for it. */
+    private boolean get(NamedFile named, FileStore store) {
+        if (files.has(named.file(), recheck) || download(named.file(), store)) {
+            lacking.remove(named);
+            return true;
+        }
+        if (isLostOnAllReplicas(named)) {
+            noteLacking(named);
+            return true;
+        }
+        if (problem == null) {
+            problem = givenByNone(named.file(), lastFailure);
+        }
+        return false;
+    }
+
+    /** Replicas also lack a file that they have just merged into another, but then their checkpoints no longer need it. */
+    private boolean isLostOnAllReplicas(NamedFile named) {
+        List<Integer> voters = without.isEmpty() ? List.of() : source.voters(files.shard());
+        return !voters.isEmpty()
+                && without.containsAll(voters)
+                && voters.stream()
+                        .allMatch(node -> source.checkpoint(files.shard(), node)
+                                .filter(own -> own.files().contains(named.listed()))
+                                .isPresent());
+    }
+
+    private void noteLacking(NamedFile named) {
+        if (lacking.size() < MAX_LACKING
+                || lacking.stream().noneMatch(known -> known.listed().equals(named.listed()))) {
+            lacking.add(named);
+        }
     }
 
     private boolean download(FileRef file, FileStore store) {
-        String reason = "none is up";
+        lastFailure = "none is up";
+        without.clear();
         for (int node : nodes()) {
             try {
                 files.add(store, file, out -> download(node, file, out));
@@ -154,11 +217,11 @@ final class ShardBackup {
                 return true;
             } catch (IOException | DamagedFileException e) {
                 failuresByNode.merge(node, 1, Integer::sum);
-                reason = String.valueOf(e.getMessage());
+                lastFailure = String.valueOf(e.getMessage());
+                if (e instanceof FileNotFoundException || e instanceof DamagedFileException) {
+                    without.add(node);
+                }
             }
-        }
-        if (problem == null) {
-            problem = givenByNone(file, reason);
         }
         return false;
     }

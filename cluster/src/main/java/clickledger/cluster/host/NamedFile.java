@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /** A file that a checkpoint needs: {@code listed} is the file itself, or the part that names it. */
-record NamedFile(FileRef file, FileRef listed) {
+public record NamedFile(FileRef file, FileRef listed) {
     /**
      * Parts name only archive files, in the order of their segments, so it reads a few parts however many there are. The rare
      * archive file of no segment is looked for from the newest part back.
@@ -43,7 +43,7 @@ record NamedFile(FileRef file, FileRef listed) {
     }
 
     /** Whether a checkpoint that lists these files needs this very one. */
-    boolean isAmong(Set<FileRef> others) {
+    public boolean isAmong(Set<FileRef> others) {
         return others.contains(listed) || others.contains(file);
     }
 

@@ -7,7 +7,9 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -23,6 +25,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     /** It stands for the layout of the whole folder. */
     private static final int VERSION = 2;
 
+    private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     private static final Pattern REPLICA_ENTRY = Pattern.compile(
             "(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|rescued|log|identity)(\\.[a-z]+)?");
 
@@ -46,8 +49,28 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         }
     }
 
-    /** Gives the label, if there is a sound one. Refuses a folder that is another node's, a backup or an export. */
+    /** Gives the label, if there is a sound one. Refuses a folder that is or may be another node's, a backup or an export. */
     public static Optional<DiskLabel> requireOwn(NodeConfig config, Disk data) throws IOException {
+        Optional<DiskLabel> found = refuseOthers(config, data);
+        if (found.isEmpty() && holdsOnlyARestore(data)) {
+            throw new ConfigException(data.describe("") + " holds a restore, but no sound " + FILE
+                    + " that says for which cluster; empty the folder, and run restore for this node again");
+        }
+        return found;
+    }
+
+    /** A node that has started leaves a log beside a checkpoint, and its logs tell whose they are. */
+    private static boolean holdsOnlyARestore(Disk data) throws IOException {
+        Set<String> entries = new HashSet<>();
+        for (String folder : data.list("")) {
+            if (SHARD_FOLDER.matcher(folder).matches()) {
+                entries.addAll(data.list(folder));
+            }
+        }
+        return entries.contains("checkpoint") && entries.stream().noneMatch(name -> name.startsWith("log"));
+    }
+
+    private static Optional<DiskLabel> refuseOthers(NodeConfig config, Disk data) throws IOException {
         Optional<DiskLabel> found = read(data);
         found.ifPresent(label -> label.check(config, data));
         if (!data.exists(FILE)) {
@@ -69,7 +92,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
             if (isUsed(config, data)) {
                 throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
             }
-            requireOwn(config, data);
+            refuseOthers(config, data);
         }
         // Before the label, which would vouch for what an earlier restore has left.
         for (ShardId shard : config.spec().allShards()) {

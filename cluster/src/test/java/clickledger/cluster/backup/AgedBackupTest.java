@@ -11,11 +11,16 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -38,6 +43,8 @@ class AgedBackupTest {
     private int nights;
     private int calls;
     private List<Integer> nodes = List.of(1);
+    private List<Integer> voters = List.of(1);
+    private Map<Integer, String> lostOn = Map.of();
     private int triesAtTheSickNode;
 
     @Test
@@ -67,6 +74,63 @@ class AgedBackupTest {
         backUp(true);
         assertThat(disk.peek(damaged)).isEqualTo(sound);
         assertExactlyTheLastIsThere();
+    }
+
+    @Test
+    void eachBackupReadsAShareOfTheOldFilesUntilAllRotIsGone() throws IOException {
+        age(100);
+        backUp(false);
+        Map<String, byte[]> sound = new HashMap<>();
+        for (String path : disk.paths(".*(parquet|part)")) {
+            sound.put(path, disk.peek(path));
+            disk.flipBit(path);
+        }
+
+        List<Long> rotten = new ArrayList<>();
+        for (int night = 0; night < 3; night++) {
+            assertThat(scrub()).isEmpty();
+            rotten.add(sound.entrySet().stream()
+                    .filter(file -> !Arrays.equals(disk.peek(file.getKey()), file.getValue()))
+                    .count());
+        }
+
+        assertThat(rotten).as("of 703, at 256 small files a night").containsExactly(447L, 192L, 0L);
+    }
+
+    @Test
+    void aFileThatIsLostEverywhereStopsNoBackupAndIsNamedUntilItIsBack() throws IOException {
+        age(100);
+        String name = "file-3" + ARCHIVE;
+        lostOn = Map.of(1, name);
+
+        ShardBackup first = backUp(false);
+        new BackupScrub(files, first).run(last, false);
+        for (int night = 0; night < 3; night++) {
+            assertThat(scrub()).containsExactly(name);
+        }
+
+        lostOn = Map.of();
+        assertThat(scrub()).isEmpty();
+        assertThat(disk.paths(".*-" + name)).hasSize(1);
+    }
+
+    @Test
+    void aFileIsNotLostWhileAVoterThatIsAwayMayHaveIt() {
+        age(3);
+        lostOn = Map.of(1, "file-3" + ARCHIVE);
+        voters = List.of(1, 3);
+
+        assertThat(new ShardBackup(source(), files, false).copy(checkpoint()))
+                .get()
+                .asString()
+                .contains("gives file-3");
+    }
+
+    /** Returns what is still lacking. */
+    private List<String> scrub() throws IOException {
+        ShardBackup backup = new ShardBackup(source(), files, false);
+        new BackupScrub(files, backup).run(last, true);
+        return backup.lacking().stream().map(named -> named.file().name()).toList();
     }
 
     @Test
@@ -111,6 +175,9 @@ class AgedBackupTest {
             triesAtTheSickNode++;
             throw new IOException("its disk hangs");
         }
+        if (file.name().equals(lostOn.get(node))) {
+            throw new FileNotFoundException(file.name());
+        }
         return replica.bytes(file.name());
     }
 
@@ -145,7 +212,7 @@ class AgedBackupTest {
     }
 
     /** It keeps one snapshot. */
-    private void backUp(boolean recheck) throws IOException {
+    private ShardBackup backUp(boolean recheck) throws IOException {
         ShardBackup backup = new ShardBackup(source(), files, recheck);
         if (last != null && !recheck) {
             backup.buildOn(last, nights++);
@@ -158,6 +225,7 @@ class AgedBackupTest {
         }
         files.prune(new HashSet<>(taken.files()));
         last = taken;
+        return backup;
     }
 
     private void assertExactlyTheLastIsThere() {
@@ -184,6 +252,8 @@ class AgedBackupTest {
                 new Class<?>[] {BackupSource.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "nodes" -> nodes;
+                    case "voters" -> voters;
+                    case "checkpoint" -> Optional.of(checkpoint());
                     case "piece" -> piece((int) arguments[1], (FileRef) arguments[2]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

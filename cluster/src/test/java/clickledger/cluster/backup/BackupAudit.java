@@ -45,6 +45,7 @@ public final class BackupAudit {
     public Set<String> surplus() {
         Set<String> surplus = new TreeSet<>(disk.paths(".*"));
         surplus.removeAll(needed);
+        surplus.removeIf(path -> path.matches(BackedUpFiles.SCRUBBED + "/[a-z]+-\\d+"));
         return surplus;
     }
 

@@ -352,6 +352,15 @@ class MarksTest {
     }
 
     @Test
+    void aRestoreThatDoesNotSayForWhichClusterIsRefusedUntouched() throws IOException {
+        b.data.empty();
+        b.data.replace("click-0/checkpoint", new byte[1]);
+
+        assertThatThrownBy(b::start).isInstanceOf(ConfigException.class).hasMessageContaining("run restore");
+        assertThat(b.data.paths(".*")).containsExactly("click-0/checkpoint");
+    }
+
+    @Test
     void aFolderThatHoldsABackupOrAnExportIsRefusedUntouched() throws IOException {
         b.data.empty();
         b.data.replace("click-0/attempts-1.parquet", new byte[1]);

@@ -136,6 +136,11 @@ public final class ClickShard implements Replica {
         explainer = new Explainer(context, state.machine, state.ids, stories);
     }
 
+    /** Whether it is a file of the id index or of the verdict histories, which follow from the archive. */
+    public static boolean canRebuild(FileRef file) {
+        return file.name().startsWith(IdIndex.FILE_PREFIX) || file.name().startsWith(VerdictStore.FILE_PREFIX);
+    }
+
     @Override
     public Object apply(long index, byte[] bytes) {
         return state.apply(index, bytes);

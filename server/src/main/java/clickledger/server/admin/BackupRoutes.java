@@ -33,7 +33,8 @@ public final class BackupRoutes {
 
     private final NodeServices node;
 
-    record Holders(List<Integer> nodes) {}
+    /** Of the {@code voters}, the {@code nodes} serve now. */
+    record Holders(List<Integer> nodes, List<Integer> voters) {}
 
     record Logged(long index) {}
 
@@ -69,8 +70,9 @@ public final class BackupRoutes {
                 Route.get(SHARD, "The nodes that serve a shard")
                         .json(
                                 Holders.class,
-                                call -> CompletableFuture.completedFuture(
-                                        new Holders(node.shards().servingNodes(shard(call))))),
+                                call -> CompletableFuture.completedFuture(new Holders(
+                                        node.shards().servingNodes(shard(call)),
+                                        node.shards().votingNodes(shard(call))))),
                 Route.post(SHARD + "/checkpoint", "Make a shard's replicas take a checkpoint")
                         .json(
                                 Logged.class,

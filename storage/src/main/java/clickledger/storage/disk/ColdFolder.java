@@ -48,10 +48,23 @@ public final class ColdFolder implements AutoCloseable {
         }
     }
 
-    /** Whether it is a link into an earlier cold folder, or {@link #isUnvouched}. */
+    /** Whether it is a link into an earlier cold folder, one that misses its target, or {@link #isUnvouched}. */
     public static boolean isElsewhere(Path file, Path directory) throws IOException {
         return Files.isSymbolicLink(file)
-                && (isUnvouched(file) || !directory.equals(targetOf(file).getParent()));
+                && (isUnvouched(file)
+                        || !directory.equals(targetOf(file).getParent())
+                        || goesAstray(file, Files.readSymbolicLink(file)));
+    }
+
+    /** The system takes a relative target's {@code ..} from where the link really lies, which differs if a folder above is a link. */
+    private static boolean goesAstray(Path link, Path target) throws IOException {
+        Path top = link.toAbsolutePath().normalize().resolveSibling("");
+        for (int i = 0;
+                i < target.getNameCount() && target.getName(i).toString().equals("..");
+                i++) {
+            top = top.resolve("..");
+        }
+        return !Files.isSameFile(top, top.normalize());
     }
 
     /**
@@ -88,7 +101,7 @@ public final class ColdFolder implements AutoCloseable {
                 }));
         try (FileStore.Sink sink = ColdCalls.call(() -> store.create(name, opener))) {
             CRC32C crc = new CRC32C();
-            if (copy(hot, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
+            if (copy(earlier == null ? hot : earlier, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
                     || (int) crc.getValue() != expected.crc32c()) {
                 if (isUnvouched(hot)) {
                     // It may be a sound file of another cluster, which passes every check that a reader makes.
@@ -104,7 +117,8 @@ public final class ColdFolder implements AutoCloseable {
         Path drafts = Files.createDirectories(WorkingFiles.draftsOf(folder));
         Path link = DiskFileStore.draftOf(drafts.resolve(hot.getFileName()));
         // Links within the data folder are relative, so that a copy of that is whole by itself.
-        Files.createSymbolicLink(link, directory.startsWith(dataDir) ? folder.relativize(cold) : cold);
+        Path relative = folder.relativize(cold);
+        Files.createSymbolicLink(link, directory.startsWith(dataDir) && !goesAstray(hot, relative) ? relative : cold);
         if (!isDue(hot, directory)) {
             // The replica has merged the file into another meanwhile.
             Files.delete(link);

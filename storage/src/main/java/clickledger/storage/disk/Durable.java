@@ -111,7 +111,10 @@ public final class Durable {
 
     /** Takes all rights to a folder that exists from everyone but its owner. */
     public static void keepToOwner(Path directory) throws IOException {
-        Files.setPosixFilePermissions(directory, OWNERS_FOLDER);
+        // Some file systems refuse every change of a mode, even to the same.
+        if (!Files.getPosixFilePermissions(directory).equals(OWNERS_FOLDER)) {
+            Files.setPosixFilePermissions(directory, OWNERS_FOLDER);
+        }
     }
 
     public static void syncDirectory(Path directory) throws IOException {

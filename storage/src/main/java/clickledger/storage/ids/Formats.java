@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FormatVersion;
 import java.nio.ByteBuffer;
@@ -7,7 +8,7 @@ import java.util.Locale;
 
 /** What the index's stored formats share: names, a version, and big-endian integers. */
 final class Formats {
-    static final String PREFIX = "ids-";
+    static final String PREFIX = IdIndex.FILE_PREFIX;
     static final String MENDED_PREFIX = PREFIX + "mended-";
     static final int VERSION = 1;
 

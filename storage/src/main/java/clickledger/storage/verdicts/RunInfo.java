@@ -1,5 +1,6 @@
 package clickledger.storage.verdicts;
 
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 
 /**
@@ -18,7 +19,7 @@ record RunInfo(FileRef file, Span span, long items, int buckets, long directoryA
     /** The consecutive generations that a run holds, and the stamps of their first and last puts. */
     record Span(long first, long last, long oldestMs, long newestMs) {
         /** Every file with this prefix is the store's to delete, so no archive file may have it. */
-        static final String PREFIX = "histories-";
+        static final String PREFIX = VerdictStore.FILE_PREFIX;
 
         String fileName() {
             return PREFIX + first + "-" + last + ".run";

@@ -78,6 +78,33 @@ class ColdFolderTest {
         assertThat(folder.resolve("elsewhere/files/old")).isSymbolicLink().hasBinaryContent(CONTENT);
     }
 
+    @Test
+    void aFileOfAFolderThatIsALinkCanStillBeRead() throws IOException {
+        linkTheFolderToAnotherDisk();
+
+        move(data.resolve("cold"));
+
+        assertThat(hot).isSymbolicLink().hasBinaryContent(CONTENT);
+        assertThat(ColdFolder.isDue(hot, data.resolve("cold"))).isFalse();
+    }
+
+    @Test
+    void aLinkThatDiedWhenItsFolderMovedIsMadeAgain() throws IOException {
+        move(data.resolve("cold"));
+        linkTheFolderToAnotherDisk();
+        assertThat(Files.exists(hot)).isFalse();
+        assertThat(ColdFolder.isDue(hot, data.resolve("cold"))).isTrue();
+
+        move(data.resolve("cold"));
+
+        assertThat(hot).isSymbolicLink().hasBinaryContent(CONTENT);
+    }
+
+    private void linkTheFolderToAnotherDisk() throws IOException {
+        Path disk = Files.createDirectories(folder.resolve("second/disk"));
+        Files.createSymbolicLink(hot.getParent(), Files.move(hot.getParent(), disk.resolve("files")));
+    }
+
     /** Whatever read the folder for drafts would delete the one that is put there. */
     @Test
     void aCrashsDraftIsDiscardedWithoutReadingTheFolder() throws IOException {

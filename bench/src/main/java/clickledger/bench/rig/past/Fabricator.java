@@ -57,6 +57,7 @@ public final class Fabricator {
     }
 
     private void seed() throws IOException {
+        seeding.begin(0);
         PlainFolder clicks = new PlainFolder(Files.createDirectories(seeding.filesFolder(CLICKS)));
         Path cold = coldFolder(CLICKS);
         StandIns standIns = new StandIns(past);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * It owns the files whose names start with {@code ids-}, and deletes them itself.
  */
 public interface IdIndex extends AutoCloseable {
+    /** How the names of its files begin. */
+    String FILE_PREFIX = "ids-";
+
     int MAX_JOINED_BYTES = 6 << 20;
 
     /** How long after its stamp {@link #history} still finds an attempt. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * #RETENTION_MS} after it was put. Every method is called on the replica's loop.
  */
 public interface VerdictStore {
+    /** How the names of its files begin. */
+    String FILE_PREFIX = "histories-";
+
     /** No rule looks back further, so it doesn't matter when a replica drops an older value. */
     long RETENTION_MS = ClickRules.KEY_MEMORY_MS;
 
