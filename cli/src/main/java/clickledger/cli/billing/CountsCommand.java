@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import java.util.Objects;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -37,11 +38,11 @@ public final class CountsCommand implements Callable<Integer> {
             description = "Windows from this time on (24 hours before --to, from the start of that hour or day).")
     private @Nullable String from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "Windows before this time (the next full hour).")
+    @Option(names = "--to", paramLabel = "TIME", description = "Windows before this time (the next full hour after --as-of, or after now).")
     private @Nullable String to;
 
     @Option(names = "--step", paramLabel = "STEP", description = "minute, hour (the default) or day.")
-    private String step = "hour";
+    private @Nullable String step;
 
     @Option(
             names = "--as-of",
@@ -68,6 +69,13 @@ public final class CountsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (subject.byAd && step != null) {
+            throw new IllegalArgumentException(
+                    "--by-ad sums each ad over the whole range, and takes no --step; for one ad's steps, give --ad");
+        }
+        if (csv && output.json()) {
+            throw new IllegalArgumentException("give --csv or --json, not both");
+        }
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             QueryString query = query(client);
             if (csv) {
@@ -92,7 +100,7 @@ public final class CountsCommand implements Callable<Integer> {
         QueryString query = subject.ad != null
                 ? QueryString.of("/v1/advertisers/%s/ads/%s/counts" + extension, advertiser, subject.ad)
                 : QueryString.of("/v1/advertisers/%s/" + (subject.byAd ? "ads" : "counts") + extension, advertiser);
-        query = query.with("step", subject.byAd ? null : step).with("as_of", asOf);
+        query = query.with("step", subject.byAd ? null : Objects.requireNonNullElse(step, "hour")).with("as_of", asOf);
         if (from != null && to != null) {
             return query.with("from", from).with("to", to);
         }
@@ -100,14 +108,18 @@ public final class CountsCommand implements Callable<Integer> {
         ZoneId zone = ZoneId.of(status.required("billing").required("zone").stringValue());
         ZonedDateTime end = to != null
                 ? Instant.ofEpochMilli(Values.timeMs("--to", to)).atZone(zone)
-                : now(status).atZone(zone).truncatedTo(ChronoUnit.HOURS).plusHours(1);
+                : present(status).atZone(zone).truncatedTo(ChronoUnit.HOURS).plusHours(1);
         // A row stands for its whole step, and steps begin in the billing zone.
-        ChronoUnit unit = step.equals("day") && !subject.byAd ? ChronoUnit.DAYS : ChronoUnit.HOURS;
+        ChronoUnit unit = "day".equals(step) ? ChronoUnit.DAYS : ChronoUnit.HOURS;
         Instant start = end.minusDays(1).truncatedTo(unit).toInstant();
         return query.with("from", from != null ? from : start).with("to", end.toInstant());
     }
 
-    private static Instant now(JsonNode status) {
+    /** The time at which the figures are seen. */
+    private Instant present(JsonNode status) {
+        if (asOf != null) {
+            return Instant.ofEpochMilli(Values.timeMs("--as-of", asOf));
+        }
         if (!status.hasNonNull("now")) {
             throw new IllegalStateException("the cluster can't tell its time just now; give --to");
         }

@@ -34,6 +34,11 @@ public final class ClickRules {
         return eventTimeMs > stampMs + MAX_AHEAD_MS ? ItemStatus.IN_FUTURE : ItemStatus.ACCEPTED;
     }
 
+    /** Whether a valid attempt from this stamp on may be near enough to a void's event time to end its wait. */
+    public static boolean mayStillCome(long eventTimeMs, long stampMs) {
+        return stampMs - eventTimeMs <= MAX_AGE_MS + HORIZON_MS;
+    }
+
     public static long windowStartMs(long eventTimeMs) {
         return Math.floorDiv(eventTimeMs, WINDOW_MS) * WINDOW_MS;
     }

@@ -123,7 +123,7 @@ public final class StoryRoutes {
 
         public static StoredVerdict of(AnsweredVerdict stored) {
             Verdict verdict = stored.verdict();
-            ItemResult answer = stored.status() == ItemStatus.ACCEPTED ? null : ItemResult.stored(0, stored.status());
+            ItemResult answer = stored.status() == ItemStatus.ACCEPTED ? null : ItemResult.stored(0, stored.status(), verdict, stored.stampMs());
             return new StoredVerdict(
                     Instant.ofEpochMilli(stored.stampMs()),
                     answer == null ? "accepted" : answer.status().name().toLowerCase(Locale.ROOT),

@@ -8,22 +8,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Reads a rule's terms. Unlike elsewhere an unknown field is an error, since a misspelt one would widen the rule. */
+/** Reads a rule's terms. */
 final class RuleTermsReader {
-    private static final List<String> FIELDS = List.of(
-            "from", "to", "advertiser_id", "ad_id", "source", "max_clicks_per_minute", "reason", "public_reason");
     private static final int MAX_TEXT_CHARACTERS = 128;
     private static final int MAX_LIMIT = 1_000_000_000;
 
     private RuleTermsReader() {}
 
     static RuleTerms read(JsonNode body) {
-        for (String field : body.propertyNames()) {
-            if (!FIELDS.contains(field)) {
-                throw Problem.invalid(
-                        Values.quote(field) + " is no field of a rule; they are " + String.join(", ", FIELDS));
-            }
-        }
         ClickFilter filter = new ClickFilter(
                 id(body, "advertiser_id"),
                 id(body, "ad_id"),

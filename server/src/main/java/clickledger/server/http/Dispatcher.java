@@ -137,7 +137,7 @@ final class Dispatcher {
         if (!route.isOpen()) {
             exchange.caller = identify(exchange, route, head);
             authorize(exchange.caller, route, match.variables().get("advertiser"));
-            QueryCheck.check(exchange.asked.uri(), route.parameters());
+            RequestCheck.checkQuery(exchange.asked.uri(), route.parameters());
             exchange.lease.assignTo(exchange.caller);
             exchange.lease.take(overheadBytes);
         }
@@ -179,6 +179,7 @@ final class Dispatcher {
     private CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
         Route route = Objects.requireNonNull(exchange.route);
         HttpRequest head = Objects.requireNonNull(exchange.asked).head();
+        RequestCheck.checkBody(body, route);
         Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, head));
         if (!route.method().equals(HttpMethod.GET)) {
             call.requireToken();

@@ -54,8 +54,13 @@ public record Route(
      * What a body holds.
      *
      * @param view the record that its JSON is made from
+     * @param optional whether a request may come without it
      */
-    public record Content(String mediaType, @Nullable Class<?> view) {}
+    public record Content(String mediaType, @Nullable Class<?> view, boolean optional) {
+        Content(String mediaType, @Nullable Class<?> view) {
+            this(mediaType, view, false);
+        }
+    }
 
     public static Builder get(String path, String summary) {
         return new Builder(HttpMethod.GET, path, summary);
@@ -141,6 +146,13 @@ public record Route(
             return query(Parameter.LIMIT, Parameter.CURSOR);
         }
 
+        /** Like {@link #takes}, but the body may be left out. */
+        public Builder mayTake(Class<?> view) {
+            takes = new Content(Json.CONTENT_TYPE, view, true);
+            return this;
+        }
+
+        /** A body with a field that this record lacks is refused. So is any field, on a route that declares no body. */
         public Builder takes(Class<?> view) {
             takes = new Content(Json.CONTENT_TYPE, view);
             return this;

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.ParameterizedType;
@@ -107,11 +108,7 @@ final class Schemas {
     }
 
     private void addComponents(Use use, Map<String, Object> properties, List<String> required) {
-        for (RecordComponent component : use.view().getRecordComponents()) {
-            if (component.getAccessor().isAnnotationPresent(JsonUnwrapped.class)) {
-                addComponents(new Use(component.getType(), use.inRequest()), properties, required);
-                continue;
-            }
+        for (RecordComponent component : componentsOf(use.view())) {
             String name = nameOf(component);
             Map<String, Object> schema = of(component.getGenericType(), use.inRequest());
             if (component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
@@ -121,6 +118,21 @@ final class Schemas {
                 required.add(name);
             }
         }
+    }
+
+    /** The names in a record's JSON, in order, with their types. */
+    static Map<String, Type> fieldsOf(Class<?> view) {
+        Map<String, Type> fields = new LinkedHashMap<>();
+        componentsOf(view).forEach(component -> fields.put(nameOf(component), component.getGenericType()));
+        return fields;
+    }
+
+    private static List<RecordComponent> componentsOf(Class<?> view) {
+        return Arrays.stream(view.getRecordComponents())
+                .flatMap(component -> component.getAccessor().isAnnotationPresent(JsonUnwrapped.class)
+                        ? componentsOf(component.getType()).stream()
+                        : Stream.of(component))
+                .toList();
     }
 
     private static String nameOf(RecordComponent component) {

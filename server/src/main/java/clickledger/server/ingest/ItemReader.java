@@ -33,6 +33,13 @@ abstract class ItemReader<P extends Part> {
     /** Adds the item that was read last. */
     abstract void addTo(P part, int index);
 
+    /** Whether {@link #addUnknown} must hear of each field that has no number. */
+    boolean judgesUnknownFields() {
+        return false;
+    }
+
+    void addUnknown(String name) {}
+
     final FieldNames names() {
         return names;
     }
@@ -54,6 +61,8 @@ abstract class ItemReader<P extends Part> {
                 addNull(field);
             } else if (field >= 0) {
                 addField(field, value);
+            } else if (judgesUnknownFields() && token != JsonToken.VALUE_NULL) {
+                addUnknown(json.currentName());
             }
             if (token.isStructStart()) {
                 json.skipChildren();
@@ -62,7 +71,7 @@ abstract class ItemReader<P extends Part> {
         return endItem();
     }
 
-    final void beginItem() {
+    void beginItem() {
         seen = 0;
         present = 0;
         fault = null;

@@ -125,6 +125,9 @@ final class ItemScanner implements JsonValue {
         do {
             int name = json.skipBlanks(at + 1);
             field = names.find(json.wordAt(name), json.wordAt(name + Long.BYTES), field);
+            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields()) {
+                return json.declined;
+            }
             int value = field == FieldNames.UNKNOWN
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));

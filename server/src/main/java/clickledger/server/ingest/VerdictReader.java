@@ -1,5 +1,7 @@
 package clickledger.server.ingest;
 
+import java.util.EnumMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickRules;
@@ -34,6 +36,10 @@ final class VerdictReader extends ItemReader<VerdictPart> {
 
     private final String author;
     private final Text clickId = new Text();
+
+    /** The item's first unknown field of each kind. */
+    private final Map<StrayField, String> strays = new EnumMap<>(StrayField.class);
+
     private String verdictId = "";
     private Action action = Action.VOID;
     private String reason = "";
@@ -65,8 +71,40 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     }
 
     @Override
+    boolean judgesUnknownFields() {
+        return true;
+    }
+
+    @Override
+    void beginItem() {
+        super.beginItem();
+        strays.clear();
+    }
+
+    @Override
+    void addUnknown(String name) {
+        strays.putIfAbsent(StrayField.of(name), name);
+    }
+
+    private boolean isHarmless(StrayField stray) {
+        return switch (stray) {
+            case NOTE -> true;
+            case ADVERTISER_ID -> has(ADVERTISER_ID);
+            case EVENT_TIME -> has(EVENT_TIME);
+            case REASON -> has(REASON);
+            case PUBLIC_REASON -> has(PUBLIC_REASON);
+            case AMOUNT, CONDITION -> false;
+        };
+    }
+
+    @Override
     @Nullable
     String faultOfWhole() {
+        for (Map.Entry<StrayField, String> stray : strays.entrySet()) {
+            if (!isHarmless(stray.getKey())) {
+                return stray.getKey().refusal(stray.getValue());
+            }
+        }
         return action == Action.VOID && RuleVerdictIds.isOne(verdictId)
                 ? "verdict_id " + verdictId
                         + " has the form rule-N-TIME, which is kept for the voids of rules; choose another"

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.model.Verdict;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.core.model.ClickRules;
@@ -58,8 +59,36 @@ public record WriteAnswer(
             @Nullable Code code,
             @Nullable String detail) {
 
+        /** Of a verdict that its click shard did not simply accept at that stamp. */
+        public static ItemResult stored(int index, ItemStatus status, Verdict verdict, long stampMs) {
+            Long eventTimeMs = verdict.eventTimeMs();
+            boolean foundNoClick = verdict.action() == Verdict.Action.VOID
+                    && (status == ItemStatus.PENDING || status == ItemStatus.UNMATCHED);
+            // Under version 1 of the rules, a waiting void takes a click of any time.
+            if (!foundNoClick || eventTimeMs == null || verdict.rulesVersion() == 1) {
+                return stored(index, status);
+            }
+            if (stampMs - eventTimeMs > ClickRules.VERDICT_REACH_MS) {
+                return new ItemResult(
+                        index,
+                        Status.REJECTED,
+                        Code.TOO_OLD,
+                        "event_time is over 60 days old, and no void reaches that far; if the time is wrong,"
+                                + " send the right one under a new verdict_id");
+            }
+            if (status == ItemStatus.PENDING && !ClickRules.mayStillCome(eventTimeMs, stampMs)) {
+                return new ItemResult(
+                        index,
+                        Status.PENDING,
+                        Code.UNMATCHED,
+                        "the void names no click, and none that old can still come; check its click_id,"
+                                + " event_time and advertiser_id");
+            }
+            return stored(index, status);
+        }
+
         /** Of an item that its click shard did not simply accept. */
-        public static ItemResult stored(int index, ItemStatus status) {
+        static ItemResult stored(int index, ItemStatus status) {
             return switch (status) {
                 case DUPLICATE -> new ItemResult(index, Status.DUPLICATE, null, null);
                 case PENDING -> new ItemResult(index, Status.PENDING, null, null);

@@ -56,7 +56,6 @@ class RuleTermsReaderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"reason": "a farm", "source": null}             | it would void every click
-            {"source": "a", "advertiser": 17}                | is no field of a rule
             {"source": "a", "ad_id": 4211}                   | ad_id needs advertiser_id
             {"source": "a", "to": "2027-01-05T00:00:00Z"}    | from must be before to
             {"source": ["a", "b"]}                           | source must be a string or a whole number
