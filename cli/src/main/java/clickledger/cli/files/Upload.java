@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import java.util.Locale;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -28,8 +29,10 @@ final class Upload<T> {
 
         List<String> optionalColumns();
 
-        /** Called before the first row, unless this is a dry run. */
-        void start(ClickLedgerClient client, Output output) throws IOException;
+        /** Called before the first row, unless this is a dry run. A wrong address or token then fails once, and not for each row. */
+        default void start(ClickLedgerClient client, Output output) throws IOException {
+            client.get("/v1/whoami");
+        }
 
         T item(InputRow row, Path file);
 
@@ -45,14 +48,33 @@ final class Upload<T> {
             return false;
         }
 
-        /** Asked of such a row once the rest of its file is submitted, or too many such rows wait. It may block. */
-        default boolean isRepeat(ClickLedgerClient client, T item) {
+        /** Asked of such a row once the rest of its file is submitted, or too many such rows wait. */
+        default boolean isRepeat(T item) {
             return false;
+        }
+
+        /** Reports the result once every row has its outcome, unless this is a dry run. */
+        default void conclude(ClickLedgerClient client, Summary summary, Output output) throws IOException {
+            summary.print(output);
         }
     }
 
     /** {@code bad} rows could not be read or were rejected; {@code unconfirmed} ones may or may not be stored. */
-    record Summary(long rows, long accepted, long duplicate, long pending, long bad, long unconfirmed) {}
+    record Summary(long rows, long accepted, long duplicate, long pending, long bad, long unconfirmed) {
+        void print(Output output) {
+            output.report(this, _ -> output.line("%s", text()));
+        }
+
+        String text() {
+            String counts = String.format(
+                    Locale.ROOT,
+                    "%,d rows: %,d accepted, %,d duplicate, %,d bad, %,d unconfirmed",
+                    rows, accepted, duplicate, bad, unconfirmed);
+            return pending == 0
+                    ? counts
+                    : String.format(Locale.ROOT, "%s%n%,d more are stored, but their click or void is not known", counts, pending);
+        }
+    }
 
     private record Sent<T>(Path file, long line, @Nullable T item, CompletableFuture<Outcome> outcome) {}
 
@@ -97,19 +119,13 @@ final class Upload<T> {
             for (Path file : files) {
                 send(file, client);
             }
+            if (client != null) {
+                kind.conclude(client, summary(), output);
+            }
         } catch (CompletionException e) {
             throw new IOException(Refusal.unwrap(e).getMessage(), e);
         }
-        Summary summary = new Summary(
-                rows,
-                count(Outcome.Status.ACCEPTED),
-                count(Outcome.Status.DUPLICATE),
-                count(Outcome.Status.PENDING),
-                count(Outcome.Status.REJECTED),
-                count(Outcome.Status.RETRY));
-        if (!options.isDryRun()) {
-            output.report(summary, this::print);
-        }
+        Summary summary = summary();
         if (summary.bad() + summary.unconfirmed() > 0) {
             throw new IOException(summary.bad() + " of " + rows + " rows are bad and " + summary.unconfirmed()
                     + " unconfirmed; it is safe to send the whole file again");
@@ -131,7 +147,7 @@ final class Upload<T> {
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }
-                        add(client, new Sent<>(file, line, item, submit(client, line, item)));
+                        add(new Sent<>(file, line, item, submit(client, line, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));
                     }
@@ -140,7 +156,7 @@ final class Upload<T> {
                 @Override
                 public void badRow(long line, String problem) {
                     Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-                    add(client, new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
+                    add(new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
                 }
 
                 @Override
@@ -149,10 +165,10 @@ final class Upload<T> {
                 }
             });
         } catch (IOException e) {
-            settle(client, 0);
+            settle(0);
             throw e instanceof FileSystemException ? e : new IOException(file + ": " + e.getMessage(), e);
         }
-        settle(client, 0);
+        settle(0);
         leftOut.forEach((why, left) -> output.progress(
                 "%s: %,d rows were not sent, the first on line %d: %s", file, left.rows, left.firstLine, why));
         leftOut.clear();
@@ -171,33 +187,33 @@ final class Upload<T> {
         return UNSENT;
     }
 
-    private void add(@Nullable ClickLedgerClient client, Sent<T> sent) {
+    private void add(Sent<T> sent) {
         rows++;
         unsettled.add(sent);
-        settle(client, MAX_UNSETTLED);
+        settle(MAX_UNSETTLED);
     }
 
     /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
-    private void settle(@Nullable ClickLedgerClient client, int leave) {
+    private void settle(int leave) {
         while (doubtful.size() > leave) {
-            report(client, doubtful.removeFirst());
+            report(doubtful.removeFirst());
         }
         while (unsettled.size() > leave || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
             Sent<T> sent = unsettled.removeFirst();
             if (kind.mayBeRepeat(sent.outcome().join())) {
                 doubtful.add(sent);
             } else {
-                report(client, sent);
+                report(sent);
             }
             while (doubtful.size() > leave) {
-                report(client, doubtful.removeFirst());
+                report(doubtful.removeFirst());
             }
         }
     }
 
-    private void report(@Nullable ClickLedgerClient client, Sent<T> sent) {
+    private void report(Sent<T> sent) {
         Outcome outcome = sent.outcome().join();
-        if (client != null && sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(client, sent.item())) {
+        if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {
             outcome = DUPLICATE;
         }
         counts.merge(outcome.status(), 1L, Long::sum);
@@ -223,12 +239,13 @@ final class Upload<T> {
         return counts.getOrDefault(status, 0L);
     }
 
-    private void print(Summary summary) {
-        output.line(
-                "%,d rows: %,d accepted, %,d duplicate, %,d bad, %,d unconfirmed",
-                summary.rows(), summary.accepted(), summary.duplicate(), summary.bad(), summary.unconfirmed());
-        if (summary.pending() > 0) {
-            output.line("%,d more are stored, but their click or void is not known", summary.pending());
-        }
+    private Summary summary() {
+        return new Summary(
+                rows,
+                count(Outcome.Status.ACCEPTED),
+                count(Outcome.Status.DUPLICATE),
+                count(Outcome.Status.PENDING),
+                count(Outcome.Status.REJECTED),
+                count(Outcome.Status.RETRY));
     }
 }

@@ -35,11 +35,18 @@ record RuleWatch(ClickLedgerClient client, Output output) {
     static String describe(JsonNode rule) {
         return String.format(
                 Locale.ROOT,
-                "rule %s is %s: %,d clicks voided, cost %s (%s)",
+                "rule %s is %s: %,d clicks voided, cost %s%s (%s)",
                 Wording.text(rule, "rule_id"),
                 Wording.text(rule, "state"),
                 rule.get("voided_clicks").longValue(),
                 Wording.money(rule, "voided_cost_micros"),
+                rule.path("withdrawn_clicks").longValue(0) == 0
+                        ? ""
+                        : String.format(
+                                Locale.ROOT,
+                                ", of which %,d were withdrawn singly, cost %s",
+                                rule.get("withdrawn_clicks").longValue(),
+                                Wording.money(rule, "withdrawn_cost_micros")),
                 Stream.of(
                                 "source",
                                 "advertiser_id",
@@ -50,6 +57,8 @@ record RuleWatch(ClickLedgerClient client, Output output) {
                                 "reason",
                                 "public_reason",
                                 "created_by",
+                                "retraction_reason",
+                                "retraction_public_reason",
                                 "problem")
                         .filter(rule::hasNonNull)
                         .map(field -> field + " " + Wording.text(rule, field))

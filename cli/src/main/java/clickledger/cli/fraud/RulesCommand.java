@@ -1,5 +1,8 @@
 package clickledger.cli.fraud;
 
+import picocli.CommandLine.Option;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -26,11 +29,18 @@ public final class RulesCommand {
     @Command(name = "retract", description = "Stop a rule, and withdraw every void that it gave.")
     void retract(
             @Parameters(paramLabel = "RULE", description = "The rule's number.") long id,
+            @Option(names = "--reason", paramLabel = "TEXT", description = "Why it is retracted. Only staff see it.")
+                    @Nullable String reason,
+            @Option(names = "--public-reason", paramLabel = "TEXT", description = "Why its clicks are billed again, for their advertisers.")
+                    @Nullable String publicReason,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException, InterruptedException {
+        Map<String, @Nullable String> body = new HashMap<>();
+        body.put("reason", reason);
+        body.put("public_reason", publicReason);
         try (ClickLedgerClient client = cluster.client().open()) {
-            new RuleWatch(client, output).follow(client.post("/v1/rules/" + id + "/retract", Map.of()));
+            new RuleWatch(client, output).follow(client.post("/v1/rules/" + id + "/retract", body));
         }
     }
 }

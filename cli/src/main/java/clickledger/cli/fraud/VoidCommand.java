@@ -1,5 +1,10 @@
 package clickledger.cli.fraud;
 
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import java.util.Objects;
+import clickledger.cli.files.VerdictFiles.OtherVoids;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.billing.Wording;
@@ -48,11 +53,17 @@ public final class VoidCommand implements Callable<Integer> {
             names = "--verdict-id",
             paramLabel = "ID",
             description =
-                    "The stem of the ids of rows that give none (default: made from the file's path and your token's name).")
+                    "The stem of the ids of rows that give none (default: made from the file's path).")
     private @Nullable String verdictId;
 
-    @Option(names = "--retract", description = "Withdraw the voids that these files gave.")
+    @Option(names = "--retract", description = "Withdraw the voids that these files gave. Fails, and lists them, if other senders' or files' voids are left on these click ids.")
     private boolean retract;
+
+    @Option(names = "--all", description = "With --retract: withdraw those other voids too, but not a rule's.")
+    private boolean all;
+
+    @Option(names = "--leave-others", description = "With --retract: accept that those other voids are left.")
+    private boolean leaveOthers;
 
     @ArgGroup(exclusive = false, heading = "%nBy rule, instead of files:%n")
     private @Nullable Terms terms;
@@ -65,6 +76,9 @@ public final class VoidCommand implements Callable<Integer> {
 
     @Mixin
     private Output output;
+
+    @Spec
+    private CommandSpec command;
 
     private static final class Terms extends ClickRange {
         @Option(names = "--advertiser", paramLabel = "ID", description = "Only this advertiser's clicks.")
@@ -88,15 +102,38 @@ public final class VoidCommand implements Callable<Integer> {
         if (files.isEmpty() == (terms == null)) {
             throw new IllegalArgumentException("give either files, or a rule with --from and --to");
         }
+        if ((all || leaveOthers) && (!retract || all == leaveOthers)) {
+            throw new IllegalArgumentException("give either --all or --leave-others, and only with --retract");
+        }
         if (terms == null) {
-            new VerdictFiles(verdictId, reason, publicReason, retract).send(files, fileOptions, cluster, output);
+            byFiles();
         } else if (retract || verdictId != null) {
             throw new IllegalArgumentException(
                     "--retract and --verdict-id are for files; see clickledger rules retract");
         } else {
+            refuseFileOptions();
             byRule(terms);
         }
         return 0;
+    }
+
+    private void byFiles() throws IOException {
+        VerdictFiles verdicts = new VerdictFiles(files, new VerdictFiles.Defaults(verdictId, reason, publicReason));
+        if (retract) {
+            OtherVoids others = all ? OtherVoids.WITHDRAW : leaveOthers ? OtherVoids.LEAVE : OtherVoids.REPORT;
+            verdicts.retract(others, fileOptions, cluster, output);
+        } else {
+            verdicts.send(fileOptions, cluster, output);
+        }
+    }
+
+    private void refuseFileOptions() {
+        for (OptionSpec option : Objects.requireNonNull(command.mixins().get("fileOptions")).options()) {
+            if (!option.longestName().equals("--dry-run")
+                    && command.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new IllegalArgumentException(option.longestName() + " is for files, and not for a rule");
+            }
+        }
     }
 
     private void byRule(Terms rule) throws IOException, InterruptedException {
@@ -112,14 +149,42 @@ public final class VoidCommand implements Callable<Integer> {
         Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);
         try (ClickLedgerClient client = cluster.client().readTimeout(timeout).open()) {
             if (rule.apply && !fileOptions.isDryRun()) {
-                new RuleWatch(client, output).follow(client.postRepeatable("/v1/rules", body));
+                apply(client, body);
             } else {
                 output.report(client.postRepeatable("/v1/rules/preview", body), this::printPreview);
             }
         }
     }
 
+    /** The same terms give the rule that exists, and that never voids a click whose void was withdrawn. */
+    private void apply(ClickLedgerClient client, Object body) throws IOException, InterruptedException {
+        JsonNode rule = client.postRepeatable("/v1/rules", body);
+        new RuleWatch(client, output).follow(rule);
+        boolean mayHaveLostVoids = rule.hasNonNull("withdrawn_clicks")
+                ? rule.get("withdrawn_clicks").longValue() > 0
+                : rule.get("voided_clicks").longValue() > 0;
+        if (mayHaveLostVoids) {
+            JsonNode existing = client.postRepeatable("/v1/rules/preview", body).path("existing_rule");
+            if (existing.path("billed_clicks").longValue(0) > 0) {
+                throw new IOException(describe(existing));
+            }
+        }
+    }
+
+    private static String describe(JsonNode existing) {
+        long billed = existing.get("billed_clicks").longValue();
+        return "rule " + Wording.text(existing, "rule_id") + " has these terms already, so applying them changes nothing"
+                + (billed == 0
+                        ? ""
+                        : "; " + billed + " of its clicks are billed. If their voids were withdrawn, give another --reason"
+                                + " to void them by a new rule");
+    }
+
     private void printPreview(JsonNode preview) {
+        if (preview.hasNonNull("existing_rule")) {
+            output.line("would void 0 clicks: %s", describe(preview.get("existing_rule")));
+            return;
+        }
         output.line(
                 "would void %,d clicks, cost %s",
                 preview.get("clicks").longValue(), Wording.money(preview, "cost_micros"));

@@ -11,26 +11,24 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Only a node can say that an id is unknown. */
-class FormerVoidsTest {
+class NamedClickTest {
     private static final Verdict ROW =
-            new Verdict("list", "a", Verdict.Action.RETRACT_IF_FOUND, null, null, null, null);
+            new Verdict("list", "a", Verdict.Action.RETRACT, null, null, null, null);
 
     @Test
     void aProxysNotFoundIsNoAnswer() {
-        assertThatThrownBy(() -> standingAfter404("<html>Not Found")).isInstanceOf(ApiException.class);
+        assertThatThrownBy(() -> clickAfter404("<html>Not Found")).isInstanceOf(ApiException.class);
     }
 
     @Test
-    void anUnknownIdHasNoVoids() throws IOException {
-        assertThat(standingAfter404("{\"code\":\"not_found\"}").own()).isEmpty();
+    void anUnknownIdHasNoClick() throws IOException {
+        assertThat(clickAfter404("{\"code\":\"not_found\"}")).isNull();
     }
 
-    private static FormerVoids.Standing standingAfter404(String body) throws IOException {
+    private static NamedClick clickAfter404(String body) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             exchange.sendResponseHeaders(404, 0);
@@ -41,7 +39,7 @@ class FormerVoidsTest {
         try (ClickLedgerClient client = ClickLedgerClient.to(
                         "http://127.0.0.1:" + server.getAddress().getPort())
                 .open()) {
-            return new FormerVoids(client, VerdictIds.named("list"), UndoneFiles.of(List.of(Path.of("list")))).of(ROW);
+            return NamedClick.find(client, ROW);
         } finally {
             server.stop(0);
         }

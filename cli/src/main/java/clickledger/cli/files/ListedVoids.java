@@ -1,0 +1,80 @@
+package clickledger.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.client.ClickLedgerClient;
+import java.net.URLEncoder;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The voids on one click id, as the cluster reports them at one moment.
+ *
+ * @param voids those that took effect or waited, so no repeats and no rejected ones
+ * @param unlisted how many more stand or wait; null while the cluster can't tell, which is until its upgrade is finished
+ * @param isFull whether later verdicts may be missing from the list, withdrawn voids too
+ */
+record ListedVoids(String clickId, List<Listed> voids, @Nullable Long unlisted, boolean isFull) {
+    private static final int MAX_LISTED = 200;
+
+    /** {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found. */
+    record Listed(
+            String verdictId,
+            String author,
+            @Nullable String state,
+            @Nullable Instant eventTime,
+            @Nullable Long advertiserId,
+            @Nullable Instant clickEventTime) {
+
+        private static Listed of(JsonNode verdict) {
+            String advertiser = verdict.required("advertiser_id").stringValue(null);
+            return new Listed(
+                    verdict.required("verdict_id").asString(),
+                    verdict.required("author").asString(),
+                    verdict.path("state").stringValue(null),
+                    time(verdict, "event_time"),
+                    advertiser == null ? null : Long.valueOf(advertiser),
+                    time(verdict, "click_event_time"));
+        }
+
+        boolean standsOrWaits() {
+            return "standing".equals(state) || "waiting".equals(state);
+        }
+
+        boolean isWithdrawn() {
+            return "withdrawn".equals(state);
+        }
+
+        boolean isOfARule() {
+            return author.startsWith("rule:");
+        }
+    }
+
+    /** It blocks. */
+    static ListedVoids read(ClickLedgerClient client, String clickId) {
+        JsonNode answer = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8));
+        JsonNode verdicts = answer.required("verdicts");
+        List<Listed> voids = verdicts.valueStream()
+                .filter(verdict -> verdict.required("action").asString().equals("void"))
+                .filter(verdict -> List.of("accepted", "pending")
+                        .contains(verdict.required("status").asString()))
+                .map(Listed::of)
+                .toList();
+        Long unlisted = answer.hasNonNull("standing_voids")
+                ? answer.required("standing_voids").longValue()
+                        + answer.required("waiting_voids").longValue()
+                        - voids.stream().filter(Listed::standsOrWaits).count()
+                : null;
+        return new ListedVoids(clickId, voids, unlisted, verdicts.size() >= MAX_LISTED);
+    }
+
+    boolean mayLackSome() {
+        return isFull || (unlisted != null && unlisted > 0);
+    }
+
+    private static @Nullable Instant time(JsonNode verdict, String field) {
+        return verdict.hasNonNull(field) ? Instant.parse(verdict.required(field).asString()) : null;
+    }
+}
