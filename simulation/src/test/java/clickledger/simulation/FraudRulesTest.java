@@ -268,7 +268,7 @@ class FraudRulesTest {
         private void check(Rule rule, List<Truth.Judged> rows, Set<Attempt> voidClicks) {
             List<Attempt> matching = matching(rule.terms(), rows);
             Set<String> expected = matching.stream()
-                    .map(click -> "rule-" + rule.id() + "-" + click.eventTimeMs() + " " + click.clickId())
+                    .map(click -> rule.verdictId(click.eventTimeMs()) + " " + click.clickId())
                     .collect(toSet());
             Set<String> voids = given(rule, Verdict.Action.VOID, rows);
             assertThat(voids).hasSize((int) rule.outcome().voidedClicks());

@@ -38,7 +38,7 @@ record ReaderAudit(Inspector inspector, Truth truth) {
         Map<Long, ItemStatus> listed = new TreeMap<>();
         for (long from = 0; from < truth.rows().size(); ) {
             Search.Attempts page = inspector.askAsLeader(
-                    leader, new Search.SelectAttempts(ALL, from, truth.rows().size(), 1000));
+                    leader, new Search.SelectAttempts(ALL, from, truth.rows().size(), 1000, false));
             page.attempts()
                     .forEach(row -> listed.put(
                             row.position(),
@@ -84,7 +84,7 @@ record ReaderAudit(Inspector inspector, Truth truth) {
         assertThat(standing)
                 .as("the voids of %s", rule)
                 .containsExactlyInAnyOrderElementsOf(matching.stream()
-                        .map(click -> "rule-" + rule.id() + "-" + click.eventTimeMs() + " " + click.clickId())
+                        .map(click -> rule.verdictId(click.eventTimeMs()) + " " + click.clickId())
                         .toList());
         assertThat(matching).allMatch(this::isVoid).hasSize((int) rule.outcome().voidedClicks());
         assertThat(rule.outcome().voidedCostMicros().longValue())

@@ -1,5 +1,6 @@
 package clickledger.contract;
 
+import java.util.stream.Stream;
 import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,7 @@ class OldVoidFilesTest {
             cluster.store("/v1/clicks", Collections.nCopies(10_000, click("spam", 9, 7, day(40).toString(), 1000)));
         }
         send("spam", null).succeeded();
+        cluster.publish();
         cluster.setClock(day(42));
         spamSentAgain = send("spam", null);
         cluster.setClock(day(70));
@@ -88,13 +90,14 @@ class OldVoidFilesTest {
 
     @Test
     void anotherClickWithTheIdStaysVoid() throws IOException {
-        send("reused", day(0), "--retract").succeeded();
+        send("reused", day(0), "--retract", "--leave-others").succeeded();
         assertThat(List.of(clicksOf(4), clicksOf(5))).containsExactly(1L, 0L);
     }
 
     @Test
-    void anotherTokensVoidFromThePathFailsIt() throws IOException {
-        assertStaysVoid("shared", day(0), 2, "token second");
+    void anotherTokensVoidFromThePathIsTheSame() throws IOException {
+        send("shared", day(0), "--retract").succeeded();
+        assertThat(clicksOf(2)).isOne();
     }
 
     @Test
@@ -115,6 +118,8 @@ class OldVoidFilesTest {
     @Test
     void aRepeatOfAnUnlistedVoidHidesNoOtherVoidOfTheFile() throws IOException {
         assertStaysVoid("resent", null, 7, "over 60 days old");
+        assertThat(send("resent", null, "--retract").out()).contains(day(0).toEpochMilli() + ",standing,");
+        assertThat(send("resent", null, "--retract", "--all").exitCode()).isOne();
         assertThat(cluster.node(1).get("/v1/verdicts?click_id=resent").json().get("verdicts"))
                 .anyMatch(verdict -> verdict.get("action").asString().equals("retract")
                         && verdict.get("status").asString().equals("accepted"));
@@ -131,6 +136,25 @@ class OldVoidFilesTest {
     void aRepeatThatCanNeverBeCheckedIsBadAndNotUnconfirmed() {
         assertThat(spamSentAgain.out()).contains("1 bad, 0 unconfirmed");
         assertThat(spamSentAgain.err()).contains("too many attempts", "event_time");
+    }
+
+    @Test
+    void aVoidThatIsTooOldForItsClickIsRejectedEachTime() throws IOException {
+        for (int run = 0; run < 2; run++) {
+            Command late = send("too-late", day(9));
+            assertThat(late.out()).contains("1 bad");
+            assertThat(late.err()).contains("event_time is over 60 days old");
+        }
+        assertThat(send("too-late", day(9), "--retract").exitCode()).isOne();
+    }
+
+    @Test
+    void countsAsOfAnEarlierDayEndOnThatDay() {
+        cluster.publish();
+
+        Command counts = Command.run(cluster.local().directory(), "counts", "9", "--csv", "--as-of=" + day(40).plusSeconds(60));
+
+        assertThat(counts.succeeded().out()).contains(day(40).toString().substring(0, 10));
     }
 
     private static void assertStaysVoid(String clickId, @Nullable Instant time, long advertiser, String why)
@@ -151,15 +175,11 @@ class OldVoidFilesTest {
         cluster.store("/v1/clicks", List.of(click(clickId, advertiser, 7, time.toString(), 1000)));
     }
 
-    private static Command send(String clickId, @Nullable Instant time) throws IOException {
-        return send(clickId, time, "--reason=bot");
-    }
-
-    private static Command send(String clickId, @Nullable Instant time, String option) throws IOException {
+    private static Command send(String clickId, @Nullable Instant time, String... options) throws IOException {
         Path file = Files.write(
                 folder.resolve(clickId + ".csv"),
                 List.of("click_id,event_time", clickId + "," + (time == null ? "" : time)));
-        return Command.run(cluster.local().directory(), "void", file.toString(), option);
+        return Command.run(cluster.local().directory(), Stream.concat(Stream.of("void", file.toString()), Stream.of(options)).toArray(String[]::new));
     }
 
     private static long clicksOf(long advertiser) {

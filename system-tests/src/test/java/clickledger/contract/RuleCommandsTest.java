@@ -1,5 +1,8 @@
 package clickledger.contract;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import tools.jackson.databind.JsonNode;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +18,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,16 +158,78 @@ class RuleCommandsTest {
         String own = "click_id,advertiser_id,event_time\nruled,20," + NOW;
         send("void --verdict-id " + stem, own).succeeded();
         send("void --retract --verdict-id " + stem, own).succeeded();
+        assertThat(send("void --retract --all", own).succeeded().err()).contains("1 voids of rules still stand");
         assertThat(isVoid("ruled")).isTrue();
 
         send(
                         "void --retract",
-                        "click_id,verdict_id\nruled," + stem + "-"
-                                + Instant.parse(NOW).toEpochMilli())
+                        "click_id,verdict_id\nruled," + firstVerdictId("ruled"))
                 .succeeded();
         assertThat(isVoid("ruled"))
                 .as("void after a row has named the rule's void")
                 .isFalse();
+    }
+
+    @Test
+    void aRuleWhoseVoidsWereWithdrawnSaysSoAndItsTermsPromiseNoMore() {
+        cluster.store("/v1/clicks", List.of(Api.click("freed", 21, 7, NOW, 1000), Api.click("held", 21, 7, NOW, 20)));
+        String rule = "void --advertiser 21 --json " + RANGE;
+        String id = run(rule + " --apply").succeeded().lastLineAsJson().get("rule_id").asString();
+        cluster.store("/v1/verdicts", Collections.nCopies(2, Api.verdict(firstVerdictId("freed"), "freed", "retract")));
+
+        ManualCluster.eventually().untilAsserted(() -> assertThat(Api.row(cluster.node(2).read("/v1/rules/" + id), "voided_clicks", "withdrawn_clicks", "withdrawn_cost_micros"))
+                .isEqualTo("2 1 1000"));
+        assertThat(run("clicks 21 7 " + RANGE).succeeded().out())
+                .containsPattern("freed,.*,click,false")
+                .containsPattern("held,.*,click,true");
+        JsonNode preview = run(rule).succeeded().lastLineAsJson();
+        assertThat(Api.row(preview, "clicks", "cost_micros", "already_void")).isEqualTo("0 0 1");
+        assertThat(Api.row(preview.get("existing_rule"), "rule_id", "billed_clicks")).isEqualTo(id + " 1");
+        Command again = run(rule + " --apply");
+        assertThat(again.exitCode()).isOne();
+        assertThat(again.err()).contains("1 of its clicks are billed", "--reason");
+
+        run(rule + " --apply --reason second-look").succeeded();
+        assertThat(isVoid("freed")).isTrue();
+        run(rule + " --apply").succeeded();
+    }
+
+    @Test
+    void aRulesRetractionKeepsItsReasonsAndCannotBeNarrowed() {
+        cluster.store("/v1/clicks", List.of(Api.click("cleared", 22, 7, NOW, 1000)));
+        String id = run("void --advertiser 22 --apply --json " + RANGE).succeeded().lastLineAsJson().get("rule_id").asString();
+        assertThat(cluster.node(1).post("/v1/rules/" + id + "/retract", Map.of("advertiser_id", 1)).status()).isEqualTo(400);
+
+        String retract = "rules retract " + id + " --reason mistaken --public-reason reviewed";
+        assertThat(run(retract).succeeded().out()).contains("retraction_reason mistaken");
+
+        JsonNode stored = cluster.node(1).read("/v1/verdicts?click_id=cleared").at("/verdicts/1");
+        assertThat(Api.row(stored, "action", "reason", "public_reason")).isEqualTo("retract mistaken reviewed");
+        run(retract).succeeded();
+        assertThat(run("rules retract " + id + " --reason other").err()).contains("can't be changed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            counts 17 --by-ad --step day                       | takes no --step
+            counts 17 --csv --json                             | not both
+            void --source a --from 0 --to 0 --zone Asia/Tokyo  | --zone is for files
+            void a.csv --all                                   | only with --retract
+            void a.csv --retract --all --leave-others          | either --all or --leave-others
+            """)
+    void anOptionThatWouldBeDroppedIsRefused(String command, String problem) {
+        Command refused = run(command);
+
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.err()).contains(problem);
+    }
+
+    private static Command run(String command) {
+        return clickledger(command, "--dir", cluster.local().directory());
+    }
+
+    private static String firstVerdictId(String clickId) {
+        return cluster.node(1).read("/v1/verdicts?click_id=" + clickId).at("/verdicts/0/verdict_id").asString();
     }
 
     private static Command send(String command, String rows) throws IOException {

@@ -1,12 +1,15 @@
 package clickledger.contract;
 
+import tools.jackson.databind.JsonNode;
+import java.util.stream.IntStream;
+import clickledger.core.io.Sha256;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.support.Command;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +17,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,20 +69,18 @@ class VoidFilesTest {
         storeAt(NOW, 17, "rotated");
         storeAt(NOW, 18, "handed-over");
         storeAt(NOW, 20, "second-look");
-        storeAt(NOW, 21, "named-too");
+        storeAt(NOW, 21, "=odd,id", "plain");
         storeAt(NOW, 22, "copied");
         storeAt(NOW, 23, "overlap");
-        storeAt(NOW, 47, "neighbours");
+        storeAt(NOW, 47, "crowded");
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 41, "numbered");
         storeAt(NOW, 42, "numbered-later");
         storeAt(NOW, 44, "renamed");
         storeAt(NOW, 45, "renumbered");
-        storeAt(NOW, 25, "by-uuid");
-        storeAt(NOW, 26, "by-hash");
-        storeAt(NOW, 27, "by-name");
+        storeAt(NOW, 25, "states");
         storeAt(NOW, 28, "flagged");
-        storeAt(NOW, 190, "timeless", "cut-down", "far-above");
+        storeAt(NOW, 190, "cut-down", "far-above");
         storeAt(NOW, 19, "undone", "undone-by-id", "gone");
         storeAt(NOW, 15, "daily");
         storeAt(NOW, 215, "refused");
@@ -130,7 +130,7 @@ class VoidFilesTest {
         String file = file("mended.csv", "click_id,event_time", "mended," + NOW);
         run("void", file).succeeded();
 
-        run("void", "--retract", file).succeeded();
+        run("void", "--retract", "--leave-others", file).succeeded();
         assertThat(clicksOf(13)).as("the other file's void stands").isZero();
         run("void", "--retract", other).succeeded();
         assertThat(clicksOf(13)).isOne();
@@ -143,7 +143,7 @@ class VoidFilesTest {
         run("void", file).succeeded();
         assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 0L);
 
-        run("void", "--retract", file).succeeded();
+        run("void", "--retract", "--leave-others", file).succeeded();
         assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 1L);
     }
 
@@ -154,7 +154,7 @@ class VoidFilesTest {
         String file = file("refused.csv", "click_id,event_time", "refused," + NOW);
         run("void", file).succeeded();
 
-        run("void", "--retract", file).succeeded();
+        run("void", "--retract", "--leave-others", file).succeeded();
 
         assertThat(List.of(clicksOf(214), clicksOf(215))).containsExactly(0L, 1L);
     }
@@ -176,7 +176,7 @@ class VoidFilesTest {
     void aRetractionWithNoTimeLeavesWhatTheFileGaveALaterClickWithItsId() throws IOException {
         run("void", file("weekly.csv", "click_id,event_time", "weekly," + NOW)).succeeded();
 
-        run("void", "--retract", file("weekly.csv", "click_id", "weekly")).succeeded();
+        run("void", "--retract", "--leave-others", file("weekly.csv", "click_id", "weekly")).succeeded();
 
         assertThat(List.of(clicksOf(114), clicksOf(115))).containsExactly(1L, 0L);
     }
@@ -210,7 +210,7 @@ class VoidFilesTest {
         assertThat(clicksOf(4)).isZero();
 
         Files.write(listing, Files.readAllLines(listing).subList(0, 2));
-        run("void", "--retract", listing.toString()).succeeded();
+        run("void", "--retract", "--leave-others", listing.toString()).succeeded();
         assertThat(clicksOf(4)).isOne();
     }
 
@@ -226,17 +226,16 @@ class VoidFilesTest {
         run("void", file("a/suspects.csv", "click_id", "a", "both")).succeeded();
         String other = file("b/suspects.csv", "click_id", "both", "b");
         Command early = run("void", "--retract", other);
-        assertThat(early.err()).contains("no void of the last 60 days");
+        assertThat(early.err()).contains("no void that a sender gave");
         assertThat(early.exitCode()).isOne();
 
         run("void", other).succeeded();
         assertThat(clicksOf(8)).isZero();
-        run("void", "--retract", other).succeeded();
+        run("void", "--retract", "--leave-others", other).succeeded();
         assertThat(clicksOf(8)).isOne();
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks that are billed after the retraction")
     void oneRetractionUndoesAFileThatWasSentAgainUnderANewToken() throws IOException {
         String file = file("rotated.csv", "click_id", "rotated");
         run("void", file, newToken("old")).succeeded();
@@ -253,29 +252,77 @@ class VoidFilesTest {
         retracted.succeeded();
     }
 
-    /** It may be this file under an earlier token, or another person's. */
     @Test
-    void aRetractionFailsWhileAnotherTokensVoidFromItsPathStands() throws IOException {
+    void whatRelease030GaveFromThePathIsWithdrawn() throws IOException {
         String file = file("handed-over.csv", "click_id", "handed-over");
-        run("void", file, newToken("first")).succeeded();
-        String second = newToken("second");
-        run("void", file, second).succeeded();
+        String hash = Sha256.hex(List.of(("first\n" + file).getBytes(UTF_8))).substring(0, 12);
+        run("void", "--verdict-id=handed-over.csv-" + hash, file, newToken("first")).succeeded();
 
-        Command retracted = run("void", "--retract", file, second);
+        run("void", "--retract", file).succeeded();
+
+        assertThat(clicksOf(18)).isOne();
+    }
+
+    @Test
+    void theVoidsThatAreLeftArePrintedAsAFileThatRetractsThem() throws IOException {
+        List<String> ids = List.of("NULL", "=1+1", " a,\"b\"", "two\nlines", "click_id", "Zürich");
+        cluster.store("/v1/verdicts", ids.stream().map(id -> verdict(id, "=odd,id", "void")).toList());
+        String file = file("left.ndjson", "{\"click_id\": \"=odd,id\"}\n".repeat(2) + "{\"click_id\": \"plain\"}");
+        run("void", file).succeeded();
+
+        Command retracted = run("void", "--retract", file);
 
         assertThat(retracted.exitCode()).isOne();
-        assertThat(retracted.err()).contains("handed-over.csv:2", "stays void", "token first");
-        assertThat(clicksOf(18)).isZero();
-        List<String> stems = Pattern.compile("--verdict-id=(handed-over.csv-\\w+)")
-                .matcher(retracted.err())
-                .results()
-                .map(found -> "--verdict-id=" + found.group(1))
-                .toList();
-        run("void", "--retract", stems.get(1), file, second).succeeded();
-        assertThat(clicksOf(18)).as("with its own stem named").isZero();
-        run("void", "--retract", stems.get(0), file, second).succeeded();
-        assertThat(clicksOf(18)).isOne();
-        run("void", "--retract", file, second).succeeded();
+        assertThat(retracted.err()).contains("3 rows", "6 voids still stand", "--all", "--leave-others");
+        assertThat(rows(run("void", "--retract", "--json", file).lastLineAsJson().get("left_voids"), "verdict_id"))
+                .isEqualTo(ids);
+        assertThat(clicksOf(21)).isOne();
+        assertThat(run("void", "--retract", file("left.csv", retracted.out())).succeeded().out())
+                .startsWith("6 rows: 6 accepted");
+        assertThat(clicksOf(21)).isEqualTo(2);
+    }
+
+    @Test
+    void voidsPastTheListedVerdictsAreWithdrawnOrCounted() throws IOException {
+        cluster.store(
+                "/v1/verdicts",
+                IntStream.rangeClosed(0, 200).mapToObj(n -> verdict("v" + n, "crowded", "void")).toList());
+        String file = file("crowded.csv", "click_id", "crowded");
+        run("void", file).succeeded();
+
+        for (String option : List.of("--leave-others", "--all")) {
+            Command retracted = run("void", "--retract", option, file);
+            assertThat(retracted.exitCode()).isOne();
+            assertThat(retracted.err()).contains("crowded stays void by 1 voids that aren't listed");
+        }
+
+        run("void", "--retract", file("last.csv", "click_id,verdict_id", "crowded,v200")).succeeded();
+        run("void", "--retract", file).succeeded();
+        assertThat(clicksOf(47)).isOne();
+    }
+
+    @Test
+    void theApiTellsTheStateOfEachVoid() {
+        Map<String, Object> elsewhere = new HashMap<>(verdict("c", "states", "void"));
+        elsewhere.put("advertiser_id", 999);
+        cluster.store(
+                "/v1/verdicts",
+                List.of(
+                        verdict("a", "states", "void"),
+                        verdict("a", "states", "void"),
+                        verdict("b", "states", "void"),
+                        verdict("b", "states", "retract"),
+                        elsewhere,
+                        verdict("d", "states", "retract"),
+                        verdict("d", "states", "void")));
+
+        JsonNode listed = cluster.node(2).read("/v1/verdicts?click_id=states");
+
+        assertThat(rows(listed.get("verdicts").valueStream().filter(row -> row.hasNonNull("state")).toList(), "verdict_id", "action", "state"))
+                .containsExactly("a void standing", "b void withdrawn", "c void waiting", "d void withdrawn");
+        assertThat(Api.row(listed, "standing_voids", "waiting_voids")).isEqualTo("1 1");
+        assertThat(cluster.node(2).read("/v1/verdicts?click_id=never-came").at("/verdicts/0/state").asString())
+                .isEqualTo("expired");
     }
 
     @Test
@@ -285,39 +332,12 @@ class VoidFilesTest {
         run("void", "--retract", file).succeeded();
         run("void", "--verdict-id=look-202701071500", file).succeeded();
 
-        assertRetractionAdvises(file, "--verdict-id=look-202701071500,");
-        assertRetractionAdvises(file("second-look.csv", "click_id", "second-look"), "--verdict-id=look-202701071500,");
+        assertLeft(file, "second-look,look-202701071500-");
+        assertLeft(file("second-look.csv", "click_id", "second-look"), "second-look,look-202701071500-");
 
         run("void", "--retract", "--verdict-id=look-202701071500", file).succeeded();
         assertThat(clicksOf(20)).isOne();
         run("void", "--retract", file).succeeded();
-    }
-
-    @Test
-    void aRetractionFailsWhileItsTokensLaterVoidUnderANamedStemStands() throws IOException {
-        String file = file("named-too.csv", "click_id", "named-too");
-        run("void", file).succeeded();
-        run("void", "--verdict-id=again", file).succeeded();
-
-        assertRetractionAdvises(file, "--verdict-id=again,");
-
-        run("void", "--retract", "--verdict-id=again", file).succeeded();
-        assertThat(clicksOf(21)).isOne();
-    }
-
-    @Test
-    void alsoIfThatStemIsAUuid() throws IOException {
-        voidAgainAndRetract("by-uuid", "0194f6c2-7a10-7cc3-98c4-dc0c00170042");
-    }
-
-    @Test
-    void alsoIfThatStemEndsLikeAPaths() throws IOException {
-        voidAgainAndRetract("by-hash", "model-dc0c00170042");
-    }
-
-    @Test
-    void alsoIfThatStemBeginsWithTheFilesName() throws IOException {
-        voidAgainAndRetract("by-name", "by-name.csv-dc0c00170042");
     }
 
     @Test
@@ -332,14 +352,6 @@ class VoidFilesTest {
         assertThat(clicksOf(28)).isOne();
     }
 
-    private void voidAgainAndRetract(String clickId, String stem) throws IOException {
-        String file = file(clickId + ".csv", "click_id", clickId);
-        run("void", file).succeeded();
-        run("void", "--verdict-id=" + stem, file).succeeded();
-
-        assertRetractionAdvises(file, "--verdict-id=" + stem + ",");
-    }
-
     @Test
     void aRetractionFailsWhileACopyHasVoidedTheClickAgain() throws IOException {
         String file = file("copied.csv", "click_id", "copied");
@@ -347,35 +359,24 @@ class VoidFilesTest {
         run("void", "--retract", file).succeeded();
         run("void", file("copy.csv", "click_id", "copied"), newToken("copier")).succeeded();
 
-        assertRetractionAdvises(file, "--verdict-id=copy.csv-");
+        assertLeft(file, ",copier");
     }
 
     @Test
-    void theLaterVoidsOfAnotherFileOrSenderFailNoRetraction() throws IOException {
+    void theVoidsOfAnotherFileOrSenderAreLeftOrWithdrawnOnlyOnRequest() throws IOException {
         String file = file("overlap.csv", "click_id", "overlap");
         run("void", file).succeeded();
         String other = file("vendor.csv", "click_id,advertiser_id,event_time", "overlap,23," + NOW);
         run("void", other).succeeded();
         run("void", "--verdict-id=model-7", other, newToken("detector")).succeeded();
 
-        run("void", "--retract", file).succeeded();
-        run("void", "--retract", file).succeeded();
-
+        assertLeft(file, "overlap,model-7-a23-");
+        run("void", "--retract", "--leave-others", file).succeeded();
         assertThat(clicksOf(23)).isZero();
-    }
 
-    @Test
-    void norThoseOfAFileWhoseNameItsStemCannotHold() throws IOException {
-        String file = file("parts/bots.csv", "click_id", "neighbours");
-        run("void", file).succeeded();
-        for (String name : List.of("with\ttab", "part-" + "0".repeat(80))) {
-            run("void", file("parts/" + name + ".csv", "click_id", "neighbours"))
-                    .succeeded();
-        }
-
-        run("void", "--retract", file).succeeded();
-
-        assertThat(clicksOf(47)).isZero();
+        run("void", "--retract", "--all", file).succeeded();
+        run("void", "--retract", "--all", file).succeeded();
+        assertThat(clicksOf(23)).isOne();
     }
 
     @Test
@@ -383,8 +384,8 @@ class VoidFilesTest {
         String file = file(
                 "turned.csv",
                 "click_id,action,verdict_id,status,received_at,advertiser_id,event_time",
-                "turned,void,,,,,",
-                "turned,retract,,,,,",
+                "turned,void,s,,,,",
+                "turned,retract,s,,,,",
                 ("other,void,,duplicate," + NOW + ",1," + NOW + "\n").repeat(200) + "turned,void,t,,,,");
         run("void", file).succeeded();
         run("void", file).succeeded();
@@ -401,7 +402,7 @@ class VoidFilesTest {
         String file = file("numbered.csv", "click_id,verdict_id", "numbered,FRAUD-4711");
         run("void", file).succeeded();
 
-        assertRetractionAdvises(file, "retract the row without its verdict_id");
+        assertLeft(file, ",file-");
         assertThat(clicksOf(41)).isZero();
 
         run("void", "--retract", file("numbered.csv", "click_id,verdict_id", "numbered,FRAUD-4711", "numbered,"))
@@ -419,7 +420,7 @@ class VoidFilesTest {
                 file("waiting.csv", "click_id,verdict_id", "numbered-early,FRAUD-4711"),
                 file("inherited.csv", "click_id,verdict_id", "numbered-later,FRAUD-4711"))) {
             run("void", file);
-            assertRetractionAdvises(file, "retract the row without its verdict_id");
+            assertLeft(file, ",file-");
         }
     }
 
@@ -430,7 +431,7 @@ class VoidFilesTest {
         String file = file("anew.csv", "click_id,verdict_id", "numbered-anew,FRAUD-4711");
         run("void", file);
 
-        assertRetractionAdvises(file, "retract the row without its verdict_id");
+        assertLeft(file, ",file-");
     }
 
     @Test
@@ -442,13 +443,13 @@ class VoidFilesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks after the file's retraction")
     void aRowThatHasLostItsTimeWithdrawsItsWaitingVoid() throws IOException {
         retryStale("cut-to-its-id");
         run("void", file("cut.csv", "click_id,event_time", "cut-to-its-id," + NOW));
         String file = file("cut.csv", "click_id", "cut-to-its-id");
         run("void", file);
-        run("void", "--retract", file).succeeded();
+        assertLeft(file, ",waiting,");
+        run("void", "--retract", "--all", file).succeeded();
 
         storeAt(NOW, 48, "cut-to-its-id");
 
@@ -465,18 +466,17 @@ class VoidFilesTest {
     }
 
     @Test
-    void butNotIfThatVoidHasMissedTheClick() throws IOException {
+    void orHasMissedTheClickAndWaitsForTheNext() throws IOException {
         run("void", file("missed.csv", "click_id", "numbered-old"));
         String file = file("missed.csv", "click_id,event_time,verdict_id", "numbered-old," + FIRST + ",FRAUD-4711");
         run("void", file).succeeded();
 
-        run("void", "--retract", file).succeeded();
+        assertLeft(file, ",waiting,");
 
         assertThat(clicksOf(43)).isOne();
     }
 
     @Test
-    @KnownIssue(failsWith = "the retraction succeeds, and the click stays void")
     void aRetractionDoesNotPassOverWhatTheFileGaveUnderAnEarlierStem() throws IOException {
         String file = file("renamed.csv", "click_id", "renamed");
         run("void", "--verdict-id=first-look", file).succeeded();
@@ -485,7 +485,6 @@ class VoidFilesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the retraction succeeds, and the click stays void")
     void norWhatTheRowGaveUnderAnEarlierId() throws IOException {
         run("void", file("renumbered.csv", "click_id,verdict_id", "renumbered,FRAUD-1"))
                 .succeeded();
@@ -504,21 +503,10 @@ class VoidFilesTest {
                 .isFalse();
     }
 
-    private static void assertRetractionAdvises(String file, String option) {
+    private static void assertLeft(String file, String printed) {
         Command retracted = run("void", "--retract", file);
-        assertThat(retracted.exitCode())
-                .as("the exit code while the click is void")
-                .isOne();
-        assertThat(retracted.err()).contains(":2: the click stays void", option);
-    }
-
-    @Test
-    void aFileThatRetractsItsVoidWithNoTimeCanBeSentAgain() throws IOException {
-        String file =
-                file("timeless.csv", "click_id,event_time,action", "timeless," + NOW + ",void", "timeless,,retract");
-        run("void", file).succeeded();
-
-        assertThat(run("void", file).succeeded().out()).contains("0 accepted, 2 duplicate, 0 bad");
+        assertThat(retracted.exitCode()).as("the exit code while a void is left").isOne();
+        assertThat(retracted.out()).contains(printed);
     }
 
     @Test
@@ -536,9 +524,9 @@ class VoidFilesTest {
     void aFileThatRetractsAVoidFromFarAboveCanBeSentAgain() throws IOException {
         String file = file(
                 "far.csv",
-                "click_id,action,status,received_at,advertiser_id,event_time",
-                "far-above,void,,,,",
-                ("other,void,duplicate," + NOW + ",1," + NOW + "\n").repeat(60_000) + "far-above,retract,,,,");
+                "click_id,action,status,received_at,advertiser_id,event_time,verdict_id",
+                "far-above,void,,,,,f",
+                ("other,void,duplicate," + NOW + ",1," + NOW + ",\n").repeat(60_000) + "far-above,retract,,,,,f");
         run("void", file).succeeded();
 
         assertThat(run("void", file).succeeded().out()).contains("0 accepted, 60,002 duplicate, 0 bad");
@@ -551,9 +539,9 @@ class VoidFilesTest {
         String file = file(
                 "undone.csv",
                 header,
-                "undone,void,",
+                "undone,void,v",
                 "undone-by-id,void,u",
-                "undone,retract,",
+                "undone,retract,v",
                 "undone-by-id,retract,u");
         run("void", file).succeeded();
 
@@ -582,10 +570,11 @@ class VoidFilesTest {
         cluster.store("/v1/verdicts", List.of(verdict("former.csv", "former", "void")));
         String file = file("vendor-b/former.csv", "click_id,event_time", "former," + NOW);
         Command guess = run("void", "--retract", file);
-        assertThat(guess.err()).contains("--verdict-id", "0.2.0");
+        assertThat(guess.err()).contains("--verdict-id");
+        assertThat(guess.out()).contains("former,former.csv,standing");
         assertThat(guess.exitCode()).isOne();
         run("void", file).succeeded();
-        run("void", "--retract", file).succeeded();
+        assertLeft(file, "former,former.csv,standing");
         assertThat(clicksOf(10)).isZero();
 
         run("void", "--retract", "--verdict-id=former.csv", file).succeeded();

@@ -96,6 +96,10 @@ public final class VerdictFiles {
         return new VerdictRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
     }
 
+    private static ExecutorService newLookUps() {
+        return Executors.newFixedThreadPool(LOOK_UPS_AT_ONCE, Thread.ofVirtual().factory());
+    }
+
     private VerdictIds idsOf(Path file) {
         String stem = defaults.verdictId();
         return ids.computeIfAbsent(file, _ -> stem == null ? VerdictIds.ofFile(file) : VerdictIds.named(stem));

@@ -150,12 +150,6 @@ class FileReadingTest {
         }
     }
 
-    @Test
-    void anAdvisedStemCanBePastedIntoAShell() {
-        assertThat(VerdictIds.named("a.csv-1f").option()).isEqualTo("--verdict-id=a.csv-1f");
-        assertThat(VerdictIds.named("day's list.csv-1f").option()).isEqualTo("--verdict-id='day'\\''s list.csv-1f'");
-    }
-
     /** Sorting a file moves its header. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -327,7 +321,7 @@ class FileReadingTest {
             })
     void aRowWhoseIdIsAMacroIsNoHeader(String row) throws IOException {
         String rows = "click_id,event_time,advertiser_id,action\n" + row + "\na,1799150403000,17,retract\n";
-        assertThat(run("void", rows, UTF_8)).isEqualTo(1);
+        assertThat(run("void", rows, UTF_8, "--retract")).isEqualTo(1);
         assertThat(err.toString()).contains("rows.txt:2: ", "placeholder");
         assertThat(out.toString()).hasLineCount(1).contains("RETRACT", "\"advertiser_id\":17");
     }
@@ -726,11 +720,11 @@ class FileReadingTest {
     }
 
     @Test
-    void aVoidBelowItsOwnRetractionIsRefused() throws IOException {
-        assertThat(run("void", "click_id,action\na,void\na,retract\nb,retract\nb,void\n", UTF_8))
+    void aRowThatRetractsNeedsItsVerdictId() throws IOException {
+        assertThat(run("void", "click_id,action,verdict_id\na,void,\na,retract,\nb,retract,v\n", UTF_8))
                 .isEqualTo(1);
-        assertThat(err.toString()).contains("rows.txt:5: a row above retracts");
-        assertThat(printed("click_id")).containsExactly("a", "a", "b");
+        assertThat(err.toString()).contains("rows.txt:3: a row that retracts needs the verdict_id");
+        assertThat(printed("click_id")).containsExactly("a", "b");
     }
 
     @Test
@@ -978,8 +972,8 @@ class FileReadingTest {
     @Test
     void aListOfIdsIsEnoughForVoids() throws IOException {
         assertThat(run("void", "Click ID\n'-c1\n", UTF_8, "--reason", "farm")).isZero();
-        assertThat(out).hasToString("""
-                {"verdict_id":"rows.txt-????????????","click_id":"-c1","action":"VOID","reason":"farm","event_time":null,"advertiser_id":null,"public_reason":null}
+        assertThat(out.toString().replaceFirst("[0-9a-f]{12}", "HASH")).isEqualTo("""
+                {"verdict_id":"file-HASH","click_id":"-c1","action":"VOID","reason":"farm","event_time":null,"advertiser_id":null,"public_reason":null}
                 """);
     }
 

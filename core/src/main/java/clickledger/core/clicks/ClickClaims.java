@@ -44,6 +44,9 @@ final class ClickClaims {
         if (machine.turnsFrom() != 0) {
             totals.add(machine.turnsFrom());
         }
+        if (machine.withdrawals() != null) {
+            machine.withdrawals().forEach(rule -> totals.addAll(List.of(rule.clicks(), rule.costMicros().longValue())));
+        }
         return Stream.of(
                         Stream.of(Claim.ofState(checkpoint, totals)),
                         Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().claims(state).stream()),

@@ -35,6 +35,10 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     @Format(value = "click.log.begin-turns", since = 2)
     record BeginTurns() {}
 
+    /** From here on, the state has {@link RuleWithdrawals}. It comes before a sender's first retraction of a salted rule's void. */
+    @Format(value = "click.log.count-withdrawals", since = 3)
+    record CountWithdrawals() {}
+
     static byte[] encode(Writes writes, ByteWriter attempts) {
         byte[] packed = WritesCodec.encode(writes);
         return WRITES.start(Integer.BYTES + packed.length + attempts.size())

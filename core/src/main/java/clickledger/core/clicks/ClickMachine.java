@@ -1,5 +1,10 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.ItemStatus;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.explain.Search.Withdrawn;
+import clickledger.core.clicks.verdicts.VoidStates;
+import org.jspecify.annotations.Nullable;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.FiledClick;
@@ -43,9 +48,10 @@ final class ClickMachine implements ShardState {
             long batches,
             Counters counters,
             HeavyHitters.State heavyHitters,
-            @Since(2) long turnsFrom) {
+            @Since(2) long turnsFrom,
+            @Since(3) @Nullable List<Withdrawn> withdrawals) {
         static State initial(ClusterSpec spec) {
-            return new State(spec.createdAtMs(), 0, Counters.ZERO, HeavyHitters.State.empty(), 0);
+            return new State(spec.createdAtMs(), 0, Counters.ZERO, HeavyHitters.State.empty(), 0, null);
         }
     }
 
@@ -61,6 +67,7 @@ final class ClickMachine implements ShardState {
     private final Changes changes;
     private final VerdictStore verdictStore;
     private final Verdicts verdicts;
+    private final RuleWithdrawals withdrawals;
     private final AttemptStatuses statuses = new AttemptStatuses();
 
     private long batches;
@@ -97,6 +104,7 @@ final class ClickMachine implements ShardState {
         changes = new Changes(spec.calendar(), sums, tally, state.stampMs(), state.turnsFrom());
         this.verdictStore = verdictStore;
         verdicts = new Verdicts(verdictStore, changes);
+        withdrawals = new RuleWithdrawals(state.withdrawals());
         batches = state.batches();
         position = ids.nextPosition();
         batchStartPosition = position;
@@ -214,7 +222,7 @@ final class ClickMachine implements ShardState {
         ticksSinceCheckpoint = 0;
         cutSinceCheckpoint = false;
         boundaries = Boundaries.NONE;
-        return new State(stampMs(), batches, counters(), heavyHitters.state(), turnsFrom());
+        return new State(stampMs(), batches, counters(), heavyHitters.state(), turnsFrom(), withdrawals.saved());
     }
 
     @Override
@@ -247,6 +255,20 @@ final class ClickMachine implements ShardState {
     @Override
     public ToLongFunction<Verdict> voidPositions() {
         return verdicts.voidPositions(stampMs());
+    }
+
+    @Override
+    public VoidStates voidStates(String clickId) {
+        return verdicts.voidStates(clickId, stampMs());
+    }
+
+    @Override
+    public Withdrawn withdrawnOf(String salt) {
+        return withdrawals.of(salt);
+    }
+
+    RuleWithdrawals withdrawals() {
+        return withdrawals;
     }
 
     Verdicts.Outlook verdictOutlook() {
@@ -290,12 +312,21 @@ final class ClickMachine implements ShardState {
         for (int i = 0; i < codes.length; i++) {
             ids.appendVerdict(group.get(i), stampMs());
             digests.addVerdict(group.get(i), position, stampMs());
-            codes[i] = verdicts.add(group.get(i), new Moment(takePositions(1), stampMs()), clicks.get(first + i))
-                    .code();
+            codes[i] = judge(group.get(i), clicks.get(first + i)).code();
         }
         verdicts.commit(stampMs());
         tally.verdicts += codes.length;
         return codes;
+    }
+
+    private ItemStatus judge(Verdict verdict, List<Candidate> clicks) {
+        String salt = RuleWithdrawals.saltOf(verdict);
+        Charge voided = salt == null ? null : verdicts.voidClick(verdict, stampMs());
+        ItemStatus status = verdicts.add(verdict, new Moment(takePositions(1), stampMs()), clicks);
+        if (salt != null && voided != null && status == ItemStatus.ACCEPTED) {
+            withdrawals.add(salt, voided);
+        }
+        return status;
     }
 
     private long takePositions(int count) {

@@ -81,6 +81,10 @@ final class ClickState {
                 machine.beginTurns();
                 yield Done.DONE;
             }
+            case ClickEntry.CountWithdrawals _ -> {
+                machine.withdrawals().begin();
+                yield Done.DONE;
+            }
             case Listing listing -> {
                 archive.apply(listing);
                 yield Done.DONE;
@@ -112,7 +116,7 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
-            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _ -> true;
+            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ -> true;
             default -> false;
         };
     }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.FormatGate;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.archive.Archive;
@@ -285,9 +286,11 @@ final class Leader {
         VerdictScreen screen =
                 new VerdictScreen(request, isUndone, asSent, found, machine.verdictOutlook(), queuedWaits);
         boolean hasMisses = !screen.misses().isEmpty();
-        CompletableFuture<?> turnsBegun = logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns());
+        CompletableFuture<?> begun = CompletableFuture.allOf(
+                logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
+                logIf(beginsWithdrawals(screen.group()), new ClickEntry.CountWithdrawals()));
         CompletableFuture<Stored> answer = logIf(hasMisses, new ClickEntry.Misses(screen.misses()))
-                .thenCompose(_ -> turnsBegun
+                .thenCompose(_ -> begun
                         .thenCompose(_ -> {
                             CompletableFuture<Stored> stored = new CompletableFuture<>();
                             enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
@@ -302,6 +305,11 @@ final class Leader {
                         }));
         queuedWaits.add(screen.waits(), answer);
         return answer.thenApply(screen::answer);
+    }
+
+    private boolean beginsWithdrawals(Writes.VerdictGroup group) {
+        return !machine.withdrawals().hasBegun() && context.allows(FormatGate.RULE_SALT)
+                && group.verdicts().stream().anyMatch(verdict -> RuleWithdrawals.saltOf(verdict) != null);
     }
 
     private CompletableFuture<?> logIf(boolean needed, Object entry) {

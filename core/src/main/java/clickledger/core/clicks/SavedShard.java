@@ -43,7 +43,7 @@ public record SavedShard(
             byte[] ids,
             ArchiveState archive) {
         return new SavedShard(
-                new ClickMachine.State(stampMs, batches, counters, HeavyHitters.State.empty(), 0),
+                new ClickMachine.State(stampMs, batches, counters, HeavyHitters.State.empty(), 0, null),
                 ids,
                 null,
                 Outbox.State.after(batches, spec.ledgerShards()),

@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
@@ -13,16 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param click null if no attempt was counted
  * @param unlistedVoidsMs if only verdicts were asked for, the event times of the clicks on which a void stands that is not among them
+ * @param voids if they were asked for
  */
 @Format("explain.click-story")
 public record ClickStory(
         List<StoredAttempt> attempts,
         List<AnsweredVerdict> verdicts,
         @Nullable Click click,
-        @Since(2) @Nullable List<Long> unlistedVoidsMs) {
+        @Since(2) @Nullable List<Long> unlistedVoidsMs,
+        @Since(3) @Nullable VoidStates voids) {
 
     public ClickStory(List<StoredAttempt> attempts, List<AnsweredVerdict> verdicts, @Nullable Click click) {
-        this(attempts, verdicts, click, null);
+        this(attempts, verdicts, click, null, null);
     }
 
     /** An attempt and the answer that it got. */

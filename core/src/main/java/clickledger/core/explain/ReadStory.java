@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param eventTimeMs names the click as a void's time does, also past the horizon
  * @param verdictsOnly leaves out attempts and click, and so never fails for their age or lack
+ * @param withStates asks, with {@code verdictsOnly}, for the states of the voids too
  */
 @Format("explain.read-story")
 public record ReadStory(
         String clickId,
         @Nullable Long eventTimeMs,
-        @Since(2) boolean verdictsOnly) implements Request<ClickStory> {
+        @Since(2) boolean verdictsOnly,
+        @Since(3) boolean withStates) implements Request<ClickStory> {
     public ReadStory(String clickId, @Nullable Long eventTimeMs) {
-        this(clickId, eventTimeMs, false);
+        this(clickId, eventTimeMs, false, false);
     }
 }

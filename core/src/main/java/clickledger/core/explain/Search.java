@@ -1,5 +1,7 @@
 package clickledger.core.explain;
 
+import java.math.BigInteger;
+import clickledger.core.io.Since;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.RowSearch;
@@ -38,9 +40,27 @@ public final class Search {
     @Format(value = "search.marks", since = 2)
     public record Marks(List<Long> marks) {}
 
-    /** Clicks and duplicates, in the order of the log. */
+    /** Asks what senders have withdrawn of the voids of the rules with these salts. */
+    @Format(value = "search.read-withdrawals", since = 3)
+    public record ReadWithdrawals(List<String> salts) implements Request<Withdrawals> {}
+
+    @Format(value = "search.withdrawals", since = 3)
+    public record Withdrawals(List<Withdrawn> rules) {}
+
+    /** The voids of one rule that senders have retracted singly. */
+    public record Withdrawn(String salt, long clicks, BigInteger costMicros) {
+        public static Withdrawn none(String salt) {
+            return new Withdrawn(salt, 0, BigInteger.ZERO);
+        }
+
+        public Withdrawn plus(Withdrawn other) {
+            return new Withdrawn(salt, clicks + other.clicks, costMicros.add(other.costMicros));
+        }
+    }
+
+    /** Clicks and duplicates, in the order of the log. {@code markVoid} asks which of the clicks are void now. */
     @Format("search.select-attempts")
-    public record SelectAttempts(ClickFilter filter, long fromPosition, long endPosition, int limit)
+    public record SelectAttempts(ClickFilter filter, long fromPosition, long endPosition, int limit, @Since(3) boolean markVoid)
             implements Request<Attempts> {
         @Override
         public Lane lane() {
@@ -48,8 +68,13 @@ public final class Search {
         }
     }
 
+    /** {@code voidPositions} is null unless it was asked for. */
     @Format("search.attempts")
-    public record Attempts(List<StoredAttempt> attempts, long nextPosition) {}
+    public record Attempts(List<StoredAttempt> attempts, long nextPosition, @Since(3) @Nullable List<Long> voidPositions) {
+        public Attempts(List<StoredAttempt> attempts, long nextPosition) {
+            this(attempts, nextPosition, null);
+        }
+    }
 
     /** Verdicts, duplicates too, in the order of the log and without their reasons; all, or those of one author. */
     @Format("search.select-verdicts")

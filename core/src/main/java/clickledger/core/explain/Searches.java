@@ -51,15 +51,19 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                         null,
                         rows -> new Search.Marks(
                                 positions.stream().map(rows::markBefore).toList()));
-            case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
+            case Search.SelectAttempts select ->
+                afterBarrier(select.filter(), () -> {
+                    Predicate<Attempt> isVoid = voidNow();
+                    return rows -> attempts(rows, select, isVoid);
+                });
+            case Search.ReadWithdrawals(List<String> salts) ->
+                context.readBarrier()
+                        .thenApply(_ -> new Search.Withdrawals(salts.stream().map(shard::withdrawnOf).toList()));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
             case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
             case Search.SumClicks sum ->
                 afterBarrier(sum.filter(), () -> {
-                    Function<String, VerdictStory> stories =
-                            sum.voidApart() ? shard.verdictStories() : _ -> VerdictStory.NONE;
-                    Predicate<Attempt> isVoid =
-                            click -> stories.apply(click.clickId()).isVoid(click.eventTimeMs());
+                    Predicate<Attempt> isVoid = sum.voidApart() ? voidNow() : _ -> false;
                     return rows -> sums(rows, sum, isVoid);
                 });
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
@@ -73,6 +77,12 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                 });
             default -> null;
         };
+    }
+
+    /** Call it on the loop, and use the result anywhere. */
+    private Predicate<Attempt> voidNow() {
+        Function<String, VerdictStory> stories = shard.verdictStories();
+        return click -> stories.apply(click.clickId()).isVoid(click.eventTimeMs());
     }
 
     private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<RowSearch, T> search) {
@@ -98,13 +108,19 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
         });
     }
 
-    private static Attempts attempts(RowSearch rows, Search.SelectAttempts select) {
+    private static Attempts attempts(RowSearch rows, Search.SelectAttempts select, Predicate<Attempt> isVoid) {
         Found<StoredAttempt> found = rows.attempts(
                 select.filter(),
                 select.fromPosition(),
                 select.endPosition(),
                 Math.clamp(select.limit(), 1, ROWS_A_STEP));
-        return new Attempts(found.rows(), found.nextPosition());
+        List<Long> voidPositions = select.markVoid()
+                ? found.rows().stream()
+                        .filter(row -> row.decision() == Decision.CLICK && isVoid.test(row.attempt()))
+                        .map(StoredAttempt::position)
+                        .toList()
+                : null;
+        return new Attempts(found.rows(), found.nextPosition(), voidPositions);
     }
 
     private static Attempts clicks(RowSearch rows, Search.SelectClicks select) {

@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.model.Verdict;
 import java.util.function.Function;
@@ -14,6 +15,11 @@ public interface ShardState {
 
     /** The result tells on any thread what the verdicts on a click id have done, up to now or later. */
     Function<String, VerdictStory> verdictStories();
+
+    VoidStates voidStates(String clickId);
+
+    /** What senders have withdrawn here of the voids of the rule with this salt. */
+    Search.Withdrawn withdrawnOf(String salt);
 
     /** The result tells on any thread where the void with a verdict's key was stored, or -1 if none holds it. */
     ToLongFunction<Verdict> voidPositions();

@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import clickledger.core.clicks.verdicts.VoidStates;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.ids.Decision;
@@ -37,10 +38,16 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         return context.readBarrier().thenCompose(_ -> {
             long nowMs = shard.stampMs();
             VerdictStory verdicts = shard.verdictStories().apply(request.clickId());
+            VoidStates voids = request.withStates() ? shard.voidStates(request.clickId()) : null;
             KnownClick latest = request.eventTimeMs() == null ? ids.find(request.clickId(), nowMs) : null;
             IdHistory history = ids.history();
-            return context.loop().query(() -> tell(request, latest, verdicts, history, nowMs));
+            return context.loop().query(() -> request.verdictsOnly() ? list(verdicts, voids, history) : tell(request, latest, verdicts, history, nowMs));
         });
+    }
+
+    private ClickStory list(VerdictStory verdicts, @Nullable VoidStates voids, IdHistory history) {
+        List<AnsweredVerdict> answered = withText(verdicts, history);
+        return new ClickStory(List.of(), answered, null, unlistedVoids(verdicts, answered), voids);
     }
 
     private static List<Long> unlistedVoids(VerdictStory verdicts, List<AnsweredVerdict> listed) {
@@ -61,9 +68,6 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
             ReadStory request, @Nullable KnownClick latest, VerdictStory verdicts, IdHistory history, long nowMs) {
         String clickId = request.clickId();
         List<AnsweredVerdict> answered = withText(verdicts, history);
-        if (request.verdictsOnly()) {
-            return new ClickStory(List.of(), answered, null, unlistedVoids(verdicts, answered));
-        }
         Long askedMs = request.eventTimeMs();
         List<Long> timesMs = askedMs == null ? likelyTimes(latest, verdicts, answered) : List.of(askedMs);
         StoredAttempt click = firstClick(clickId, timesMs, history);

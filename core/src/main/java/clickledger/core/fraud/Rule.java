@@ -1,15 +1,28 @@
 package clickledger.core.fraud;
 
+import static clickledger.core.model.Verdict.RULE_AUTHOR_PREFIX;
+import clickledger.core.model.RuleVerdictIds;
+import clickledger.core.io.Since;
 import clickledger.core.io.Format;
 import clickledger.core.tokens.Token.Act;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A fraud rule and how far it has got. Rules are numbered from 1, and never change their terms. */
+/**
+ * A fraud rule and how far it has got. Rules are numbered from 1, and never change their terms.
+ *
+ * @param retractedFor null unless its retraction gave a reason
+ * @param salt of its {@link RuleVerdictIds verdict ids}
+ */
 @Format("rules.rule")
 public record Rule(
-        long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome) {
-    private static final String AUTHOR_PREFIX = "rule:";
+        long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome,
+        @Since(3) @Nullable Reasons retractedFor, @Since(3) @Nullable String salt) {
+
+    /** Kept with each verdict. Only staff see the first. */
+    public record Reasons(@Nullable String reason, @Nullable String publicReason) {
+        public static final Reasons NONE = new Reasons(null, null);
+    }
 
     /** The first three follow each other. Any but the last two can turn into {@link #RETRACTING}. */
     public enum State {
@@ -43,14 +56,35 @@ public record Rule(
         }
     }
 
-    /** What its verdicts give as their author. No token's name has a colon. */
+    /** What its verdicts give as their author. */
     public String author() {
-        return AUTHOR_PREFIX + id;
+        return RULE_AUTHOR_PREFIX + id;
     }
 
     /** Of the rule that is this author, if one is. */
     static @Nullable Long idOf(String author) {
-        return author.startsWith(AUTHOR_PREFIX) ? Long.valueOf(author.substring(AUTHOR_PREFIX.length())) : null;
+        return author.startsWith(RULE_AUTHOR_PREFIX) ? Long.valueOf(author.substring(RULE_AUTHOR_PREFIX.length())) : null;
+    }
+
+    public String verdictId(long eventTimeMs) {
+        return RuleVerdictIds.of(id, eventTimeMs, salt);
+    }
+
+    public Reasons retractionReasons() {
+        return retractedFor == null ? Reasons.NONE : retractedFor;
+    }
+
+    /** Whether a request for these terms is answered with this rule, and makes none. */
+    public boolean isRepeatedBy(RuleTerms asked, String by) {
+        return terms.equals(asked) && created.by().equals(by) && retracted == null && outcome.state() != State.FAILED;
+    }
+
+    static Rule created(long id, RuleTerms terms, Act created, @Nullable String salt) {
+        return new Rule(id, terms, created, null, Outcome.NEW, null, salt);
+    }
+
+    Rule retracting(Act act, @Nullable Reasons reasons) {
+        return new Rule(id, terms, created, act, outcome.in(State.RETRACTING, null), reasons, salt);
     }
 
     boolean isVoiding() {
@@ -58,6 +92,6 @@ public record Rule(
     }
 
     Rule with(Outcome newOutcome) {
-        return new Rule(id, terms, created, retracted, newOutcome);
+        return new Rule(id, terms, created, retracted, newOutcome, retractedFor, salt);
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.core.fraud;
 
+import org.jspecify.annotations.Nullable;
+import clickledger.core.io.Since;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.math.BigInteger;
@@ -22,7 +24,11 @@ public final class RuleRequests {
 
     /** Stops the rule, and withdraws every void that it gave. */
     @Format("rules.retract")
-    public record Retract(long id, String by) implements Request<Rule> {}
+    public record Retract(long id, String by, @Since(3) Rule.@Nullable Reasons reasons) implements Request<Rule> {
+        public Retract(long id, String by) {
+            this(id, by, null);
+        }
+    }
 
     /** Says that voids of the rule were stored without its knowledge. If it is retracted, now or later, it withdraws them too. */
     @Format(value = "rules.adopt-voids", since = 2)

@@ -13,7 +13,6 @@ import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
@@ -190,7 +189,7 @@ final class RuleRunner {
     /** The event time in its id tells apart two clicks that had one id, days apart. */
     private static Verdict voidOf(Rule rule, ClickKey click) {
         return new Verdict(
-                RuleVerdictIds.of(rule.id(), click.eventTimeMs()),
+                rule.verdictId(click.eventTimeMs()),
                 click.clickId(),
                 Verdict.Action.VOID,
                 rule.terms().reason(),
@@ -311,7 +310,7 @@ final class RuleRunner {
         return running.step()
                 .thenCompose(found -> logs.each(shard -> store(
                                 shard,
-                                retractions(found.surplusVoids().get(shard).rows())))
+                                retractions(found.surplusVoids().get(shard).rows(), Rule.Reasons.NONE)))
                         .thenCompose(
                                 _ -> table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass()))))
                         .thenRun(() -> running.pass(found)))
@@ -345,16 +344,16 @@ final class RuleRunner {
         return from == voidsEnd.get(shard)
                 ? completedFuture(from)
                 : logs.search(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
-                        .thenCompose(found -> store(shard, retractions(found.verdicts()))
+                        .thenCompose(found -> store(shard, retractions(found.verdicts(), rule.retractionReasons()))
                                 .thenApply(_ -> withdrawnTo.set(shard, found.nextPosition())));
     }
 
-    private static List<Verdict> retractions(List<VerdictRow> rows) {
+    private static List<Verdict> retractions(List<VerdictRow> rows, Rule.Reasons why) {
         return rows.stream()
                 .map(VerdictRow::verdict)
                 .filter(given -> given.action() == Verdict.Action.VOID)
                 .map(given -> new Verdict(
-                        given.verdictId(), given.clickId(), Verdict.Action.RETRACT, null, null, given.author()))
+                        given.verdictId(), given.clickId(), Verdict.Action.RETRACT, why.reason(), null, given.author(), null, why.publicReason(), ClickRules.VERSION))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package clickledger.core.fraud;
 
+import clickledger.core.model.RuleVerdictIds;
+import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
@@ -34,14 +36,14 @@ public final class RuleTable implements Concern {
     sealed interface Entry {}
 
     @Format("rules.log.created")
-    record Created(String key, RuleTerms terms, Act act) implements Entry {}
+    record Created(String key, RuleTerms terms, Act act, @Since(3) @Nullable String salt) implements Entry {}
 
     /** Unlike a bare {@link Created}, it has the rule's reach checked, and leaves its key if it makes no rule. */
     @Format(value = "rules.log.requested", since = 2)
     record Requested(Created created) implements Entry {}
 
     @Format("rules.log.retracted")
-    record Retracted(long id, Act act) implements Entry {}
+    record Retracted(long id, Act act, @Since(3) Rule.@Nullable Reasons reasons) implements Entry {}
 
     /** Takes effect only if {@code work} is the rule's next step. */
     @Format("rules.log.stepped")
@@ -74,7 +76,7 @@ public final class RuleTable implements Concern {
         static Stored created(String key, Rule rule, int clickShards) {
             return new Stored(
                     key,
-                    new Rule(rule.id(), rule.terms(), rule.created(), null, Outcome.NEW),
+                    Rule.created(rule.id(), rule.terms(), rule.created(), rule.salt()),
                     new Work(0, Pass.beforeFirst(clickShards), List.of(), List.of(), 0),
                     null);
         }
@@ -147,9 +149,9 @@ public final class RuleTable implements Concern {
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case RuleRequests.Create create ->
-                log(nowMs -> new Requested(new Created(create.key(), create.terms(), new Act(nowMs, create.by()))));
+                log(nowMs -> new Requested(new Created(create.key(), create.terms(), new Act(nowMs, create.by()), newSalt(create, nowMs))));
             case RuleRequests.Retract retract ->
-                log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
+                log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
             case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
@@ -157,7 +159,14 @@ public final class RuleTable implements Concern {
             case RuleRequests.Preview(RuleTerms terms) ->
                 control.read(clock::nowMsOrRefuse).thenCompose(nowMs -> {
                     terms.requireWithinReach(nowMs);
-                    return previews.of(terms);
+                    List<Long> before = retractedAround(terms);
+                    return previews.of(terms).thenApply(touched -> {
+                        if (!retractedAround(terms).equals(before)) {
+                            throw new Refusal(
+                                    Refusal.Code.CONFLICT, "a rule on these clicks was retracted meanwhile; ask again");
+                        }
+                        return touched;
+                    });
                 });
             default -> null;
         };
@@ -206,6 +215,28 @@ public final class RuleTable implements Concern {
 
     private CompletableFuture<Rule> log(LongFunction<Entry> entryAt) {
         return control.read(() -> entryAt.apply(clock.nowMsOrRefuse())).thenCompose(this::propose);
+    }
+
+    private @Nullable String newSalt(RuleRequests.Create create, long nowMs) {
+        return control.replica().allows(FormatGate.RULE_SALT) ? RuleVerdictIds.newSalt(create.key(), nowMs) : null;
+    }
+
+    /** The retracted rules that may share clicks with these terms. A preview would leave out the clicks that one still has void. */
+    private List<Long> retractedAround(RuleTerms terms) {
+        List<Long> retracted = new ArrayList<>();
+        for (Stored stored : rules) {
+            Rule rule = stored.rule();
+            if (rule.retracted() != null && rule.terms().filter().overlaps(terms.filter())) {
+                if (rule.outcome().state() == State.RETRACTING) {
+                    throw new Refusal(
+                            Refusal.Code.CONFLICT,
+                            "rule " + rule.id() + " is being retracted, and may bill some of these clicks again;"
+                                    + " ask again once it is retracted");
+                }
+                retracted.add(rule.id());
+            }
+        }
+        return retracted;
     }
 
     private Rule answer(Created entry) {
@@ -271,17 +302,14 @@ public final class RuleTable implements Concern {
     }
 
     private Rule add(Created entry) {
-        Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
+        Rule rule = Rule.created(rules.size() + 1L, entry.terms(), entry.act(), entry.salt());
         rules.add(Stored.created(entry.key(), rule, control.replica().spec().clickShards()));
         runIfUnfinished(rules.getLast());
         return rule;
     }
 
     private static boolean repeats(Created entry, Rule rule) {
-        return rule.terms().equals(entry.terms())
-                && rule.created().by().equals(entry.act().by())
-                && rule.retracted() == null
-                && rule.outcome().state() != State.FAILED;
+        return rule.isRepeatedBy(entry.terms(), entry.act().by());
     }
 
     private Rule retract(Retracted entry) {
@@ -294,9 +322,7 @@ public final class RuleTable implements Concern {
             throw new Refusal(
                     Refusal.Code.CONFLICT, "rule " + rule.id() + " is over 59 days old, and its voids are final");
         }
-        Outcome retracting = rule.outcome().in(State.RETRACTING, null);
-        return replace(
-                new Rule(rule.id(), rule.terms(), rule.created(), entry.act(), retracting),
+        return replace(rule.retracting(entry.act(), entry.reasons()),
                 stored.work().next());
     }
 

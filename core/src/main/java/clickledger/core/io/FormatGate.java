@@ -12,6 +12,12 @@ public enum FormatGate {
 // The nodes and their shards
 
 // Verdicts and rules
+    /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
+    VOID_STATES(3),
+    /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
+    RULE_SALT(3),
+    /** A rule's retraction may give reasons. */
+    RETRACTION_REASONS(3),
 
 // Sealing and comparing replicas
 
@@ -20,7 +26,6 @@ public enum FormatGate {
 
     private final int since;
 
-    @SuppressWarnings("UnusedMethod") // A release may have no gate.
     FormatGate(int since) {
         this.since = since;
     }

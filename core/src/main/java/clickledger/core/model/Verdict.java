@@ -22,6 +22,8 @@ public record Verdict(
         @Nullable Long advertiserId,
         @Nullable String publicReason,
         int rulesVersion) {
+    /** A rule's number follows. No token's name has a colon. */
+    public static final String RULE_AUTHOR_PREFIX = "rule:";
 
     /** One under the present rules, for any advertiser's click and with no public reason. */
     public Verdict(

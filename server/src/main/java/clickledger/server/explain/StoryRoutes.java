@@ -1,5 +1,10 @@
 package clickledger.server.explain;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.stream.Collectors;
+import java.util.Map;
+import clickledger.core.io.FormatGate;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.ClickStory;
@@ -65,17 +70,39 @@ public final class StoryRoutes {
         }
     }
 
-    /** {@code unlistedVoids} has the event times of the clicks on which a void stands that is not in the list. */
-    record VerdictList(String clickId, List<StoredVerdict> verdicts, List<Instant> unlistedVoids) {
+    /**
+     * The verdicts on a click id. The two counts include voids that are not listed, and are null until an upgrade is finished.
+     *
+     * @param unlistedVoids the event times of the clicks on which a void stands that is not in the list
+     */
+    record VerdictList(
+            String clickId,
+            List<ListedVerdict> verdicts,
+            List<Instant> unlistedVoids,
+            @Nullable Long standingVoids,
+            @Nullable Long waitingVoids) {
         static VerdictList of(String clickId, ClickStory read) {
+            VoidStates voids = read.voids();
+            Map<Long, VoidStates.State> states = voids == null
+                    ? Map.of()
+                    : voids.told().stream().collect(Collectors.toMap(VoidStates.Told::position, VoidStates.Told::state));
             return new VerdictList(
                     clickId,
-                    read.verdicts().stream().map(StoredVerdict::of).toList(),
+                    read.verdicts().stream()
+                            .map(stored -> new ListedVerdict(
+                                    StoredVerdict.of(stored),
+                                    stored.verdict().action() == Verdict.Action.VOID ? states.get(stored.position()) : null))
+                            .toList(),
                     Objects.requireNonNull(read.unlistedVoidsMs()).stream()
                             .map(Instant::ofEpochMilli)
-                            .toList());
+                            .toList(),
+                    voids == null ? null : voids.standing(),
+                    voids == null ? null : voids.waiting());
         }
     }
+
+    /** Only a void has a {@code state}, and not one that repeats another or was rejected for its key or a tie. */
+    record ListedVerdict(@JsonUnwrapped StoredVerdict verdict, VoidStates.@Nullable State state) {}
 
     /** An attempt, and what its click shard decided. */
     public record StoredAttempt(
@@ -176,7 +203,7 @@ public final class StoryRoutes {
                                 Refusal.Code.CONFLICT,
                                 "the verdicts of a click over 62 days old can't be listed until the upgrade is finished");
                     }
-                    return asked.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, null, true));
+                    return asked.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)));
                 })
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }

@@ -1,5 +1,8 @@
 package clickledger.server.fraud;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Set;
+import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
@@ -28,7 +31,7 @@ public final class RawClickRoutes {
 
     private final NodeServices node;
 
-    /** {@code status} is {@code click} or {@code duplicate}. */
+    /** {@code status} is {@code click} or {@code duplicate}. Only a click can be void; that is null until an upgrade is finished. */
     record RawClick(
             String clickId,
             Id advertiserId,
@@ -37,9 +40,17 @@ public final class RawClickRoutes {
             long costMicros,
             @Nullable String source,
             Instant receivedAt,
-            Decision status) {
+            Decision status,
+            @JsonProperty("void") @Nullable Boolean isVoid) {
 
-        static RawClick of(StoredAttempt row) {
+        static List<RawClick> of(Search.Attempts found) {
+            Set<Long> voided = found.voidPositions() == null ? null : Set.copyOf(found.voidPositions());
+            return found.attempts().stream()
+                    .map(row -> of(row, voided == null ? null : voided.contains(row.position())))
+                    .toList();
+        }
+
+        private static RawClick of(StoredAttempt row, @Nullable Boolean isVoid) {
             return new RawClick(
                     row.attempt().clickId(),
                     new Id(row.attempt().advertiserId()),
@@ -48,7 +59,8 @@ public final class RawClickRoutes {
                     row.attempt().costMicros(),
                     row.attempt().source(),
                     Instant.ofEpochMilli(row.stampMs()),
-                    row.decision());
+                    row.decision(),
+ isVoid);
         }
     }
 
@@ -85,12 +97,12 @@ public final class RawClickRoutes {
             return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.spec())));
         }
         Search.SelectAttempts search =
-                new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size());
+                new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size(), node.allows(FormatGate.VOID_STATES));
         return node.forCall(call)
                 .ask(ShardId.click(at.shard()), search)
                 .thenComposeAsync(
                         found -> {
-                            found.attempts().forEach(row -> page.add(RawClick.of(row)));
+                            page.addAll(RawClick.of(found));
                             LogCursor next = found.nextPosition() == Long.MAX_VALUE
                                     ? at.nextShard()
                                     : new LogCursor(at.shard(), found.nextPosition());

@@ -1,5 +1,14 @@
 package clickledger.server.fraud;
 
+import clickledger.server.http.Problem;
+import clickledger.core.replica.Futures;
+import clickledger.core.explain.Search.Withdrawn;
+import clickledger.core.explain.Search;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.Map;
+import clickledger.core.io.FormatGate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.ids.ClickFilter;
@@ -32,6 +41,11 @@ import tools.jackson.databind.JsonNode;
 /** Fraud rules: preview, create, follow and retract. */
 public final class RuleRoutes {
     private static final long SEALS_TIMEOUT_MS = 4_000;
+
+    /** Short, since a rule must be readable while a click shard is away. */
+    private static final long WITHDRAWALS_TIMEOUT_MS = 1_000;
+
+    private static final int RULES_A_PAGE = 10_000;
     private static final Pattern AMBIGUOUS = Pattern.compile("null|.*, \\w+=.*", Pattern.DOTALL);
 
     private final NodeServices node;
@@ -61,20 +75,27 @@ public final class RuleRoutes {
         }
     }
 
+    record Retraction(@Nullable String reason, @Nullable String publicReason) {}
+
+    /** The withdrawn clicks are those of the voided whose voids senders have retracted singly, or null if that is not known. */
     record RuleInfo(
             long ruleId,
             @JsonUnwrapped Terms terms,
             Rule.State state,
             long voidedClicks,
             BigInteger voidedCostMicros,
+            @Nullable Long withdrawnClicks,
+            @Nullable BigInteger withdrawnCostMicros,
             @Nullable Instant checkedThrough,
             @Nullable String problem,
             Instant createdAt,
             String createdBy,
             @Nullable Instant retractedAt,
-            @Nullable String retractedBy) {
+            @Nullable String retractedBy,
+@Nullable String retractionReason,
+@Nullable String retractionPublicReason) {
 
-        static RuleInfo of(Rule rule) {
+        static RuleInfo of(Rule rule, @Nullable Withdrawn withdrawn) {
             Rule.Outcome outcome = rule.outcome();
             Token.Act retracted = rule.retracted();
             return new RuleInfo(
@@ -83,12 +104,16 @@ public final class RuleRoutes {
                     outcome.state(),
                     outcome.voidedClicks(),
                     outcome.voidedCostMicros(),
+                    withdrawn == null ? null : withdrawn.clicks(),
+                    withdrawn == null ? null : withdrawn.costMicros(),
                     outcome.checkedThroughMs() == null ? null : Instant.ofEpochMilli(outcome.checkedThroughMs()),
                     outcome.problem(),
                     Instant.ofEpochMilli(rule.created().atMs()),
                     rule.created().by(),
                     retracted == null ? null : Instant.ofEpochMilli(retracted.atMs()),
-                    retracted == null ? null : retracted.by());
+                    retracted == null ? null : retracted.by(),
+rule.retractionReasons().reason(),
+rule.retractionReasons().publicReason());
         }
     }
 
@@ -97,7 +122,10 @@ public final class RuleRoutes {
     record RuleCursor(long belowId) {}
 
     /** {@code alreadyVoid} counts the matching clicks that the other figures leave out. */
-    record Preview(long clicks, BigInteger costMicros, long alreadyVoid, List<PreviewedPeriod> periods) {}
+    record Preview(long clicks, BigInteger costMicros, long alreadyVoid, List<PreviewedPeriod> periods, @Nullable ExistingRule existingRule) {}
+
+    /** The caller's rule with the same terms, so that asking for them voids nothing. {@code billedClicks} match it, and are not void. */
+    record ExistingRule(long ruleId, long billedClicks) {}
 
     /** What belongs to a sealed period is credited on a later invoice. */
     record PreviewedPeriod(LocalDate period, long clicks, BigInteger costMicros, boolean sealed) {}
@@ -128,20 +156,49 @@ public final class RuleRoutes {
                 Route.post("/v1/rules/{rule}/retract", "Stop a rule and withdraw all its voids")
                         .allow(Role.FRAUD)
                         .audited()
+                        .mayTake(Retraction.class)
                         .json(RuleInfo.class, this::retract));
     }
 
     private CompletableFuture<RuleInfo> retract(Call call) {
         long ruleId = call.id("rule");
         call.noteForAudit("rule " + ruleId);
-        return ask(new RuleRequests.Retract(ruleId, call.caller().name()));
+        Rule.Reasons reasons =
+                call.body().length() == 0 ? Rule.Reasons.NONE : RuleTermsReader.reasons(call.json(JsonNode.class));
+        boolean hasReasons = !reasons.equals(Rule.Reasons.NONE);
+        if (hasReasons && !node.allows(FormatGate.RETRACTION_REASONS)) {
+            throw Problem.conflict("a retraction can't keep a reason until the upgrade is finished; finish it, or give none");
+        }
+        return ask(new RuleRequests.Retract(ruleId, call.caller().name(), hasReasons ? reasons : null))
+                .thenApply(rule -> {
+                    if (hasReasons && !reasons.equals(new Rule.Reasons(rule.retractionReason(), rule.retractionPublicReason()))) {
+                        throw Problem.conflict("rule " + ruleId + " was retracted before, and the reasons can't be changed");
+                    }
+                    return rule;
+                });
     }
 
     private CompletableFuture<Preview> preview(Call call) {
+        RuleTerms terms = terms(call);
+        String by = call.caller().name();
         return node.shards()
-                .callLeader(ShardId.CONTROL, new RuleRequests.Preview(terms(call)), RuleRequests.PREVIEW_TIMEOUT_MS)
+                .callLeader(ShardId.CONTROL, new RuleRequests.Preview(terms), RuleRequests.PREVIEW_TIMEOUT_MS)
                 .thenCompose(touched -> seals.oldestUnsealed(SEALS_TIMEOUT_MS)
-                        .thenApply(open -> preview(touched.periods(), open.period())));
+                        .thenApply(open -> preview(touched.periods(), open.period())))
+                .thenCompose(preview -> repeatedRule(terms, by, Long.MAX_VALUE)
+                        .thenApply(same -> same.map(rule -> new Preview(
+                                        0, BigInteger.ZERO, preview.alreadyVoid(), List.of(), new ExistingRule(rule.id(), preview.clicks())))
+                                .orElse(preview)));
+    }
+
+    private CompletableFuture<Optional<Rule>> repeatedRule(RuleTerms terms, String by, long belowId) {
+        return node.ask(ShardId.CONTROL, new RuleRequests.ListRules(belowId, RULES_A_PAGE))
+                .thenCompose(page -> {
+                    Optional<Rule> same = page.rules().stream().filter(rule -> rule.isRepeatedBy(terms, by)).findFirst();
+                    return same.isPresent() || page.rules().size() < RULES_A_PAGE
+                            ? CompletableFuture.completedFuture(same)
+                            : repeatedRule(terms, by, page.rules().getLast().id());
+                });
     }
 
     private static Preview preview(List<PeriodShare> shares, int firstUnsealed) {
@@ -156,7 +213,7 @@ public final class RuleRoutes {
                                 share.clicks(),
                                 share.costMicros(),
                                 share.period() < firstUnsealed))
-                        .toList());
+                        .toList(), null);
     }
 
     private CompletableFuture<RuleInfo> create(Call call) {
@@ -188,17 +245,38 @@ public final class RuleRoutes {
         RuleCursor cursor = call.cursor(RuleCursor.class);
         long belowId = cursor == null ? Long.MAX_VALUE : cursor.belowId();
         return node.ask(ShardId.CONTROL, new RuleRequests.ListRules(belowId, call.limit()))
-                .thenApply(page -> {
-                    long lastId =
-                            page.rules().isEmpty() ? 1 : page.rules().getLast().id();
-                    return new Rules(
-                            page.rules().stream().map(RuleInfo::of).toList(),
-                            lastId == 1 ? null : Cursors.encode(new RuleCursor(lastId)));
+                .thenCompose(page -> describe(page.rules()))
+                .thenApply(rules -> {
+                    long lastId = rules.isEmpty() ? 1 : rules.getLast().ruleId();
+                    return new Rules(rules, lastId == 1 ? null : Cursors.encode(new RuleCursor(lastId)));
                 });
     }
 
     private CompletableFuture<RuleInfo> ask(Request<Rule> request) {
-        return node.ask(ShardId.CONTROL, request).thenApply(RuleInfo::of);
+        return node.ask(ShardId.CONTROL, request).thenCompose(rule -> describe(List.of(rule))).thenApply(List::getFirst);
+    }
+
+    private CompletableFuture<List<RuleInfo>> describe(List<Rule> rules) {
+        return withdrawals(rules)
+                .thenApply(bySalt -> rules.stream()
+                        .map(rule -> RuleInfo.of(rule, rule.salt() == null ? null : bySalt.get(rule.salt())))
+                        .toList());
+    }
+
+    /** By the rules' salts. It is empty if a click shard doesn't answer. */
+    private CompletableFuture<Map<String, Withdrawn>> withdrawals(List<Rule> rules) {
+        List<String> salts = rules.stream().map(Rule::salt).filter(Objects::nonNull).toList();
+        if (salts.isEmpty()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        Search.ReadWithdrawals read = new Search.ReadWithdrawals(salts);
+        return Futures.each(
+                        node.spec().shards(ShardId.Kind.CLICK),
+                        shard -> node.shards().callLeader(shard, read, WITHDRAWALS_TIMEOUT_MS))
+                .thenApply(shards -> shards.stream()
+                        .flatMap(shard -> shard.rules().stream())
+                        .collect(Collectors.toMap(Withdrawn::salt, rule -> rule, Withdrawn::plus)))
+                .exceptionally(_ -> Map.of());
     }
 
     private static RuleTerms terms(Call call) {

@@ -1,5 +1,6 @@
 package clickledger.server.fraud;
 
+import clickledger.core.fraud.Rule;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.server.http.Problem;
@@ -8,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Reads a rule's terms. */
+/** Reads a rule's terms, and the reasons of its retraction. */
 final class RuleTermsReader {
     private static final int MAX_TEXT_CHARACTERS = 128;
     private static final int MAX_LIMIT = 1_000_000_000;
@@ -38,6 +39,10 @@ final class RuleTermsReader {
         }
         return new RuleTerms(
                 filter, limit == null ? null : limit.intValue(), text(body, "reason"), text(body, "public_reason"));
+    }
+
+    static Rule.Reasons reasons(JsonNode body) {
+        return new Rule.Reasons(text(body, "reason"), text(body, "public_reason"));
     }
 
     private static long time(JsonNode body, String field) {

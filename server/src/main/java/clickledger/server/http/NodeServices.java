@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import java.util.function.Predicate;
+import clickledger.core.io.FormatGate;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
@@ -19,6 +21,7 @@ import java.util.function.Supplier;
  * @param forTests whether generated traffic may be sent to the cluster
  * @param nodes every node as this one last heard it, which needs no quorum
  * @param cutOffFrom the shards that go on under a leader which this node can't reach
+ * @param gates which of them this node has heard to be open
  * @param metrics what {@code /metrics} shows
  */
 public record NodeServices(
@@ -28,6 +31,7 @@ public record NodeServices(
         Transport transport,
         Supplier<List<NodeView>> nodes,
         Supplier<Set<ShardId>> cutOffFrom,
+        Predicate<FormatGate> gates,
         PrometheusRegistry metrics) {
     /** Long enough to ride out an election. */
     public static final long READ_TIMEOUT_MS = 4_000;
@@ -38,7 +42,11 @@ public record NodeServices(
 
     /** The same for one client's read, which then takes turns with its token's others, and stops when the client has gone. */
     public NodeServices forCall(Call call) {
-        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, cutOffFrom, metrics);
+        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, cutOffFrom, gates, metrics);
+    }
+
+    public boolean allows(FormatGate gate) {
+        return gates.test(gate);
     }
 
     /** Fails with {@code NOT_FOUND} unless the name is that of one of the shards. */

@@ -61,7 +61,8 @@ abstract class ItemReader<P extends Part> {
                 addNull(field);
             } else if (field >= 0) {
                 addField(field, value);
-            } else if (judgesUnknownFields() && token != JsonToken.VALUE_NULL) {
+            } else if (judgesUnknownFields() && token != JsonToken.PROPERTY_NAME && token != JsonToken.VALUE_NULL) {
+                // An unknown name and its value come in two steps.
                 addUnknown(json.currentName());
             }
             if (token.isStructStart()) {

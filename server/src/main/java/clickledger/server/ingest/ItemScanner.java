@@ -125,12 +125,14 @@ final class ItemScanner implements JsonValue {
         do {
             int name = json.skipBlanks(at + 1);
             field = names.find(json.wordAt(name), json.wordAt(name + Long.BYTES), field);
-            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields()) {
-                return json.declined;
-            }
             int value = field == FieldNames.UNKNOWN
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));
+            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && value < end) {
+                // A layout skips such fields unseen.
+                learned = null;
+                addUnknown(name + 1, value);
+            }
             if (value > end || value - start > MAX_LAYOUT_BYTES) {
                 learned = null;
             }
@@ -148,6 +150,12 @@ final class ItemScanner implements JsonValue {
             layout = learned.first();
         }
         return at + 1;
+    }
+
+    private void addUnknown(int name, int value) {
+        if (json.byteAt(value) != 'n') {
+            reader.addUnknown(new String(body, name, json.skipPlainText(name) - name, ISO_8859_1));
+        }
     }
 
     private int scanValue(int field, int start) {

@@ -143,7 +143,7 @@ public record WriteAnswer(
                     index,
                     Status.REJECTED,
                     Code.VOID_CAME_LATER,
-                    "it repeats a retract_if_found that found no void, so the void that has come since stands;"
+                    "it may repeat a retract_if_found that found no void, so the void that has come since stands;"
                             + " the action retract withdraws it");
         }
 

@@ -129,6 +129,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 peers::nodes,
                 peers::cutOffFrom,
+                directory::allows,
                 new PrometheusRegistry());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),

@@ -23,7 +23,7 @@ class SealCacheTest {
     private final Control control = new Control();
     private long seconds;
     private final SealCache cache = new SealCache(
-            new NodeServices(FakeCluster.SPEC, true, control, null, List::of, Set::of, null),
+            new NodeServices(FakeCluster.SPEC, true, control, null, List::of, Set::of, _ -> true, null),
             () -> TimeUnit.SECONDS.toNanos(seconds));
 
     @Test

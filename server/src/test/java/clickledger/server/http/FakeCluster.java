@@ -67,6 +67,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
     public final List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
+    public volatile boolean upgraded = true;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
 
     private final Set<String> knownIds = ConcurrentHashMap.newKeySet();
@@ -99,7 +100,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     tls,
                     limits,
-                    new NodeServices(spec, true, this, this, () -> nodes, Set::of, new PrometheusRegistry()),
+                    new NodeServices(spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                     moreRoutes);
         } catch (IOException e) {

@@ -76,7 +76,7 @@ class ItemScannerTest {
     private static final List<String> UNKNOWN_FIELDS = List.of(
             "\"agent\":\"Mozilla\\/5.0 (é; \\\"x\\\")\"",
             "\"geo\": {\"lat\": -1.5e1, \"tags\": [\"a\", null, true, {}]}",
-            "\"ad_id_old\":3",
+            "\"click_id_old\":3",
             "\"\":false",
             "\"sourc\":0");
 

@@ -1,5 +1,6 @@
 package clickledger.storage.verdicts;
 
+import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -86,6 +87,7 @@ final class RunRebuild implements VerdictStore.Rebuild {
     public boolean reached(long stampMs) {
         while (!lost.isEmpty() && lost.element().span().newestMs() < stampMs) {
             RunInfo old = lost.remove();
+            Verdicts.noteLostMisses(scratch, old.span().newestMs());
             flush(old.span().oldestMs());
             RunInfo rebuilt = scratch.copyAs(old.span(), files, old.span().rebuiltFileName());
             runs.set(runs.indexOf(old), rebuilt);

@@ -518,10 +518,9 @@ class RuleLifeTest {
 
     /** Only a gateway of this release refuses such a void. */
     @Test
-    @KnownIssue(failsWith = "the clicks that are billed in spite of the rule")
     void aRuleVoidsAClickThoughASenderOnceTookAndRetractedItsVerdictId() {
         click(1, START_MS, 2);
-        String id = RuleVerdictIds.of(1, START_MS);
+        String id = RuleVerdictIds.of(1, START_MS, null);
         shard.store(Samples.voidOf(id, "c0", START_MS));
         assertThat(shard.netClicks()).isOne();
         shard.store(Samples.retractionOf(id, "c0"));
@@ -533,6 +532,68 @@ class RuleLifeTest {
         assertThat(shard.netClicks())
                 .as("the clicks that are billed in spite of the rule")
                 .isZero();
+    }
+
+    @Test
+    void aPreviewIsRefusedWhileARuleOnItsClicksIsBeingRetracted() {
+        click(1, START_MS, 3);
+        click(2, START_MS, 1);
+        create(of(1));
+        refuse(StoreVerdicts.class, Refusal.Code.UNAVAILABLE);
+        control.ask(new RuleRequests.Retract(1, "ann"));
+
+        assertThatThrownBy(() -> preview(limited(1, 2))).hasMessageContaining("rule 1 is being retracted");
+        assertThat(preview(of(2)).periods()).hasSize(1);
+
+        interception = _ -> null;
+        control.loop().run(3000);
+        assertThat(preview(limited(1, 2)).periods().getFirst().clicks()).isEqualTo(3);
+    }
+
+    @Test
+    void soIsOneThatARetractionOvertakes() {
+        click(1, START_MS, 3);
+        create(of(1));
+        CompletableFuture<Void> delivered = new CompletableFuture<>();
+        interception = request -> request instanceof Search.SumClicks
+                ? CompletableFuture.completedFuture(shard.call(request)).thenCombine(delivered, (sums, _) -> sums)
+                : null;
+        CompletableFuture<?> preview = control.send(new RuleRequests.Preview(of(1)));
+        control.loop().run(100);
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(3000);
+        assertThat(outcome(1).state()).isEqualTo(State.RETRACTED);
+
+        delivered.complete(null);
+
+        assertThatThrownBy(() -> preview.getNow(null)).hasMessageContaining("retracted meanwhile");
+    }
+
+    @Test
+    void aShardCountsTheVoidsOfARuleThatSendersWithdrawAndNotItsOwnRetractions() {
+        click(1, START_MS, 3);
+        Rule rule = create(of(1));
+        String id = rule.verdictId(START_MS);
+        shard.store(Samples.retractionOf(id, "c0"), Samples.retractionOf(id, "c0"), Samples.retractionOf(id, "none"));
+        shard.settle();
+        shard.call(new SaveCheckpoint());
+        shard.restart();
+        shard.store(Samples.retractionOf(id, "c1"));
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(3000);
+
+        assertThat(shard.netClicks()).isEqualTo(3);
+        assertThat(shard.call(new Search.ReadWithdrawals(List.of(rule.salt()))).rules())
+                .containsExactly(new Search.Withdrawn(rule.salt(), 2, BigInteger.TEN));
+    }
+
+    @Test
+    void aRuleHasNoSaltWhileANodeMayStillGoBack() {
+        shard.formatVersion = 2;
+        click(1, START_MS, 1);
+
+        assertThat(create(of(1)).verdictId(START_MS)).isEqualTo("rule-1-" + START_MS);
+        assertThat(shard.netClicks()).isZero();
     }
 
     @Test

@@ -112,6 +112,22 @@ class VerdictRequestsTest {
     }
 
     @Test
+    void andAfterItsHistoriesWereRebuiltFromTheArchive() {
+        LoneShard shard = withTwoClicksOfOneId();
+        Item retraction = new Item(retractionOf("v", REUSED), true);
+        List<Item> items = List.of(retraction, new Item(voidOf("v", REUSED, LATER_MS), false));
+        assertThat(store(shard, items)).containsExactly(NO_VOID, ACCEPTED);
+        shard.call(new SaveCheckpoint());
+        shard.settle();
+
+        assertThat(shard.loseHistories(_ -> true)).isNotEmpty();
+
+        assertThat(store(shard, items)).containsExactly(UNMATCHED, DUPLICATE);
+        assertThat(shard.netClicks()).isEqualTo(1);
+        assertThat(shard.store(retraction.verdict())).containsExactly(ACCEPTED);
+    }
+
+    @Test
     void aRequestWhoseMissWasLoggedIsNotSaidToBeUnstored() {
         LoneShard shard = withTwoClicksOfOneId();
         Item retraction = new Item(retractionOf("v", REUSED), true);

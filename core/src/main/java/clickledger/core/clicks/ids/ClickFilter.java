@@ -26,6 +26,15 @@ public record ClickFilter(
         return adId == null || adId == id;
     }
 
+    /** Whether one click could match both. */
+    public boolean overlaps(ClickFilter other) {
+        return (other.advertiserId == null || matchesAdvertiser(other.advertiserId))
+                && (other.adId == null || matchesAd(other.adId))
+                && (source == null || other.source == null || source.equals(other.source))
+                && fromEventMs < other.toEventMs
+                && other.fromEventMs < toEventMs;
+    }
+
     /** The same, for no more than these event times. */
     public ClickFilter within(long fromMs, long toMs) {
         return new ClickFilter(advertiserId, adId, source, Math.max(fromEventMs, fromMs), Math.min(toEventMs, toMs));

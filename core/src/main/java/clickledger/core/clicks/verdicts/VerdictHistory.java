@@ -1,5 +1,6 @@
 package clickledger.core.clicks.verdicts;
 
+import org.jspecify.annotations.Nullable;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.verdicts.VerdictKey.State;
@@ -179,6 +180,48 @@ public final class VerdictHistory {
 
     VerdictStory story() {
         return new VerdictStory(List.copyOf(told), List.copyOf(standing.keySet()));
+    }
+
+    VoidStates voidStates(long stampMs) {
+        List<VoidStates.Told> states = new ArrayList<>();
+        for (ToldVerdict verdict : told) {
+            VoidStates.State state = stateOf(verdict, stampMs);
+            if (state != null) {
+                states.add(new VoidStates.Told(verdict.stored().position(), state));
+            }
+        }
+        return new VoidStates(
+                states,
+                standing.values().stream().mapToLong(Long::longValue).sum(),
+                keys.values().stream().filter(key -> key.mayStillTakeAClick(stampMs)).count());
+    }
+
+    /** As if the verdict were a void: a history doesn't hold actions. */
+    private VoidStates.@Nullable State stateOf(ToldVerdict verdict, long stampMs) {
+        if (verdict.withdrawn() != null) {
+            return VoidStates.State.WITHDRAWN;
+        }
+        if (verdict.click() != null) {
+            return VoidStates.State.STANDING;
+        }
+        return switch (verdict.status()) {
+            // Version 1 accepted a void whose retraction had come first.
+            case RETRACTED, ACCEPTED -> VoidStates.State.WITHDRAWN;
+            case PENDING -> stateAfterWait(verdict.stored(), stampMs);
+            default -> null;
+        };
+    }
+
+    /** Only its key tells whether a void of version 1 has found its click. */
+    private VoidStates.State stateAfterWait(Moment stored, long stampMs) {
+        for (VerdictKey key : keys.values()) {
+            if (stored.equals(new Moment(key.voidPosition, key.voidMs))) {
+                return key.state == State.STANDING
+                        ? VoidStates.State.STANDING
+                        : key.mayStillTakeAClick(stampMs) ? VoidStates.State.WAITING : VoidStates.State.EXPIRED;
+            }
+        }
+        return VoidStates.State.EXPIRED;
     }
 
     /** Whether no verdict is missing from {@link #told} for lack of room. */

@@ -59,6 +59,11 @@ public final class VerdictKey {
         return state == State.WAITING && stampMs - voidMs <= ClickRules.VOID_WAIT_MS;
     }
 
+    boolean mayStillTakeAClick(long stampMs) {
+        return isWaitingAt(stampMs)
+                && (takesAnyClick || eventTimeMs == null || ClickRules.mayStillCome(eventTimeMs, stampMs));
+    }
+
     boolean holdsVoidAt(long stampMs) {
         return stampMs - lastVoidMs <= ClickRules.KEY_MEMORY_MS;
     }

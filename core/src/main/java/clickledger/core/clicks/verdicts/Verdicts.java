@@ -27,6 +27,9 @@ public final class Verdicts {
     /** Bounds the memory of one log entry, and still lets many rows of one id share a decoding. */
     private static final int MAX_OPEN_HISTORIES = 64;
 
+    /** Stands for a miss of every key. */
+    private static final String LOST_MISSES = nameApart("missed any");
+
     /** A history while it is decoded. */
     private static final class Open {
         VerdictHistory history;
@@ -86,14 +89,18 @@ public final class Verdicts {
             return keyOf(retraction).holdsRetractionAt(stampMs);
         }
 
-        /** Whether a retraction that was to be stored only with its void has come before, and was not stored. */
+        /** Whether a retraction that was to be stored only with its void has come before and was not stored, or may have. */
         public boolean hasMissed(Verdict retraction) {
-            return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE);
+            return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE) || isNotedAfter(LOST_MISSES, Long.MIN_VALUE);
         }
 
         /** Whether such a miss with the verdict's key was noted with a later stamp. */
         public boolean hasMissedAfter(Verdict verdict, long afterMs) {
-            return load(missName(verdict), stampMs).keys.values().stream()
+            return isNotedAfter(missName(verdict), afterMs);
+        }
+
+        private boolean isNotedAfter(String name, long afterMs) {
+            return load(name, stampMs).keys.values().stream()
                     .anyMatch(key -> key.holdsRetractionAt(stampMs) && key.lastRetractionMs > afterMs);
         }
 
@@ -153,6 +160,12 @@ public final class Verdicts {
         return id.history.add(key(id.history, verdict, now.stampMs()), verdict, now, candidates, changes);
     }
 
+    /** The click that the void with this verdict's key keeps void. Like {@link #add}, it sees what is not committed. */
+    public @Nullable Charge voidClick(Verdict verdict, long stampMs) {
+        VerdictKey key = key(open(verdict.clickId(), stampMs).history, verdict, stampMs);
+        return key.state == VerdictKey.State.STANDING ? key.click : null;
+    }
+
     /** Puts a history in place of the stored one. The ledger hears nothing, since each period's recount corrects it. */
     public void replace(Rejudged right, long stampMs) {
         Open id = open(right.clickId(), stampMs);
@@ -166,6 +179,11 @@ public final class Verdicts {
         VerdictHistory miss = new VerdictHistory();
         miss.key(new UUID(0, 0)).lastRetractionMs = stampMs;
         names.forEach(name -> put(name, miss, stampMs, NOT_WAITING, NOT_WAITING));
+    }
+
+    /** Misses are not archived. So a store that is made from the archive must take any key to have had one up to this stamp. */
+    public static void noteLostMisses(VerdictStore rebuilt, long stampMs) {
+        new Verdicts(rebuilt, VoidChanges.UNHEARD).noteMisses(List.of(LOST_MISSES), stampMs);
     }
 
     public Rejudging rejudging(IdHistory rows, Moment now) {
@@ -199,6 +217,10 @@ public final class Verdicts {
     public Function<String, VerdictStory> reader(long stampMs) {
         VerdictStore.Reader reader = store.reader();
         return clickId -> HistoryCodec.decode(reader.get(clickId), stampMs).story();
+    }
+
+    public VoidStates voidStates(String clickId, long stampMs) {
+        return load(clickId, stampMs).voidStates(stampMs);
     }
 
     /** Gives on any thread the position of the void with a verdict's key, or -1. */

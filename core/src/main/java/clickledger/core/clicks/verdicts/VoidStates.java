@@ -1,0 +1,23 @@
+package clickledger.core.clicks.verdicts;
+
+import java.util.List;
+
+/**
+ * Where the voids on one click id stand at one moment.
+ *
+ * @param told of the id's first verdicts, but for repeats and rejected ones. That of a retraction means nothing
+ * @param standing how many keep a click void, told or not
+ * @param waiting how many may still take a click, told or not
+ */
+public record VoidStates(List<Told> told, long standing, long waiting) {
+    /** Only the first two bear on a bill. */
+    public enum State {
+        WAITING,
+        STANDING,
+        WITHDRAWN,
+        /** It has found no click, and can't any more. */
+        EXPIRED
+    }
+
+    public record Told(long position, State state) {}
+}
