@@ -61,14 +61,32 @@ function criteriaOf(values, from = "", to = "") {
   };
 }
 
+/** @param {AbortSignal} signal */
+async function allRules(signal) {
+  /** @type {{rules: Api.Rule[]}} */
+  const { rules } = await getAll("/v1/rules", "rules", {}, signal);
+  return rules;
+}
+
+/** @param {Api.Rule[]} rules */
+function countRetracted(rules) {
+  return rules.filter((rule) => rule.retracted_at).length;
+}
+
+/**
+ * @param {Api.Criteria} criteria
+ * @returns {Promise<Api.Preview>}
+ */
+function touchedBy(criteria) {
+  return post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
+}
+
 /**
  * This token's rules over the same times.
  * @param {Api.Criteria} criteria
- * @param {AbortSignal} signal
+ * @param {Api.Rule[]} rules
  */
-async function earlierRules(criteria, signal) {
-  /** @type {{rules: Api.Rule[]}} */
-  const { rules } = await getAll("/v1/rules", "rules", {}, signal);
+function earlierRules(criteria, rules) {
   return rules.filter(
     (rule) =>
       rule.created_by === session().identity.name &&
@@ -107,10 +125,10 @@ function noticeOfRepeat(criteria, earlier) {
  * @param {AbortSignal} signal
  */
 async function preview(criteria, signal) {
-  const repeat = noticeOfRepeat(criteria, await earlierRules(criteria, signal));
+  const rules = await allRules(signal);
+  const repeat = noticeOfRepeat(criteria, earlierRules(criteria, rules));
   if (repeat) return repeat;
-  /** @type {Api.Preview} */
-  const touched = await post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
+  const touched = await touchedBy(criteria);
   const sealed = touched.periods.filter((period) => period.sealed).length;
   /** @type {Column<Api.PeriodPreview>[]} */
   const columns = [
@@ -131,7 +149,7 @@ async function preview(criteria, signal) {
         "Sealed invoices don't change. Their clicks are credited on a later invoice, as prior-period lines.",
       ),
     table(columns, touched.periods, "No click to void so far. The rule would still catch those that arrive later."),
-    action("Apply this rule", () => apply(criteria, touched, signal), "danger"),
+    action("Apply this rule", () => apply(criteria, touched, countRetracted(rules), signal), "danger"),
   ];
 }
 
@@ -154,13 +172,17 @@ async function create(criteria, ended) {
 
 /**
  * @param {Api.Criteria} criteria
- * @param {Api.Preview} touched
+ * @param {Api.Preview} previewed
+ * @param {number} retractedThen how many rules were retracted before the preview
  * @param {AbortSignal} signal
  */
-async function apply(criteria, touched, signal) {
-  const earlier = await earlierRules(criteria, signal);
+async function apply(criteria, previewed, retractedThen, signal) {
+  const rules = await allRules(signal);
+  const earlier = earlierRules(criteria, rules);
   const repeat = noticeOfRepeat(criteria, earlier);
   if (repeat) return repeat;
+  // A retraction bills clicks again that the preview took for void.
+  const touched = countRetracted(rules) === retractedThen ? previewed : await touchedBy(criteria);
   const consequence = [
     `It voids ${counted(touched.clicks, "click")} worth `,
     money(touched.cost_micros),

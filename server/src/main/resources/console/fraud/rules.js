@@ -1,11 +1,11 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
 import { get, write } from "../lib/api.js";
-import { h } from "../lib/dom.js";
+import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { may } from "../lib/session.js";
 import { formatExactly, formatSecond } from "../lib/time.js";
-import { action, confirmed } from "../ui/forms.js";
+import { confirmed, field, form } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, facts, given, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
@@ -63,25 +63,14 @@ export function rulesPage({ signal }) {
 
 /** @param {Visit} visit */
 export function rulePage({ values: [id], signal }) {
-  const retract = action(
-    "Retract this rule",
-    async () => {
-      if (
-        !(await confirmed(
-          signal,
-          "Retract the rule",
-          `Every click that rule ${id} voided is charged again, unless another void stands. This can't be undone.`,
-        ))
-      )
-        return;
-      await write(path`/v1/rules/${id}/retract`);
-      if (!signal.aborted) go(location.hash);
-    },
-    "danger",
-  );
+  // Outside of what is drawn again at each refresh, so that it keeps the focus and what was typed.
+  const retraction = h("div");
+  const retract = may("fraud") && retractCard(id, signal);
 
   /** @param {Api.Rule} rule */
   function render(rule) {
+    if (rule.retracted_at) fill(retraction);
+    else if (!retraction.hasChildNodes()) fill(retraction, retract);
     return [
       rule.problem && notice(rule.state === "failed" ? "bad" : "warn", rule.problem),
       tiles(
@@ -89,6 +78,7 @@ export function rulePage({ values: [id], signal }) {
         ["Clicks voided", count(rule.voided_clicks)],
         [inCurrency("Their cost"), money(rule.voided_cost_micros)],
       ),
+      withdrawnNotice(rule),
       note(WHAT_COUNTS),
       card(
         "Rule",
@@ -100,8 +90,9 @@ export function rulePage({ values: [id], signal }) {
           ["Checked through", rule.checked_through && formatSecond(rule.checked_through)],
           ["Made", `${formatSecond(rule.created_at)} by ${rule.created_by}`],
           ["Retracted", rule.retracted_at && `${formatSecond(rule.retracted_at)} by ${rule.retracted_by}`],
+          ["Reason of the retraction", given(rule.retraction_reason)],
+          ["Its public reason", given(rule.retraction_public_reason)],
         ),
-        may("fraud") && !rule.retracted_at && retract,
       ),
     ];
   }
@@ -114,7 +105,34 @@ export function rulePage({ values: [id], signal }) {
       render,
       (rule) => (rule.state === "retracted" ? null : REFRESH_MS),
     ),
+    retraction,
   ];
+}
+
+/**
+ * @param {string} id
+ * @param {AbortSignal} signal
+ */
+function retractCard(id, signal) {
+  const consequence = `Every click that rule ${id} voided is charged again, unless another void stands. This can't be undone.`;
+  const fields = [
+    field("Reason, for staff only", "reason", { maxlength: 128, size: 50 }),
+    field("Public reason, which the advertiser sees", "public_reason", { maxlength: 128, size: 50 }),
+  ];
+  return card(
+    "Retraction",
+    form("Retract this rule", fields, async ({ reason, public_reason }) => {
+      if (!(await confirmed(signal, "Retract the rule", consequence))) return;
+      await write(path`/v1/rules/${id}/retract`, { reason: reason || null, public_reason: public_reason || null });
+      if (!signal.aborted) go(location.hash);
+    }),
+  );
+}
+
+/** @param {Api.Rule} rule */
+function withdrawnNotice({ withdrawn_clicks: clicks, withdrawn_cost_micros: cost }) {
+  if (!clicks || cost === null) return null;
+  return notice("warn", `Withdrawn singly since: ${count(clicks)} of these voids, worth `, money(cost), ".");
 }
 
 /** @param {Api.Rule} rule */

@@ -1,7 +1,7 @@
 // @ts-check
 // Verdicts on single clicks.
 import { go } from "../lib/address.js";
-import { write } from "../lib/api.js";
+import { ApiError, write } from "../lib/api.js";
 import { VERDICT_REACH_MS } from "../lib/limits.js";
 import { money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
@@ -10,6 +10,8 @@ import { action, confirmed, field, form } from "../ui/forms.js";
 import { card, given } from "../ui/parts.js";
 
 export const TOO_OLD_TO_VOID = "This click is too old to be voided: a void reaches 60 days back.";
+const RETRACTED_MEANWHILE =
+  "Nothing was credited: your earlier try was stored, and has been retracted since. To give a new void, send this again.";
 
 /**
  * Whether a void can no longer reach a click of this event time, or a retraction a void that was received then.
@@ -26,7 +28,7 @@ export function isOutOfReach(time, now) {
  */
 export function voidCard(click, signal) {
   // Drawn once, so that sending again after a lost answer is a duplicate and no second void.
-  const verdictId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
+  let verdictId = newVerdictId();
   const consequence = () => [
     name(click),
     ` is voided. Advertiser ${click.advertiser_id} is credited `,
@@ -50,8 +52,16 @@ export function voidCard(click, signal) {
         public_reason: public_reason || null,
         event_time: click.event_time,
         advertiser_id: click.advertiser_id,
+      }).catch((error) => {
+        throw error instanceof ApiError && error.message.includes("over 60 days old")
+          ? new Error(TOO_OLD_TO_VOID)
+          : error;
       });
       if (foundNothing(answer)) throw new Error(TOO_OLD_TO_VOID);
+      if (answer.results[0]?.code === "retracted") {
+        verdictId = newVerdictId();
+        throw new Error(RETRACTED_MEANWHILE);
+      }
       showAfresh(signal);
     }),
   );
@@ -75,6 +85,10 @@ export function retractButton({ verdict_id, click_id, click_event_time: time }, 
     if (foundNothing(answer)) throw new Error("The void is too old to be retracted: over 60 days.");
     showAfresh(signal);
   });
+}
+
+function newVerdictId() {
+  return `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
 }
 
 /** @param {{results: {status: string, code?: string}[]}} answer to one verdict */

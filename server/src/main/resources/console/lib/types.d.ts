@@ -245,12 +245,16 @@ declare namespace Api {
     state: "applying" | "watching" | "done" | "failed" | "retracting" | "retracted";
     voided_clicks: number;
     voided_cost_micros: bigint;
+    withdrawn_clicks: number | null;
+    withdrawn_cost_micros: bigint | null;
     checked_through: string | null;
     problem: string | null;
     created_at: string;
     created_by: string;
     retracted_at: string | null;
     retracted_by: string | null;
+    retraction_reason: string | null;
+    retraction_public_reason: string | null;
   }
   interface PeriodPreview {
     period: string;

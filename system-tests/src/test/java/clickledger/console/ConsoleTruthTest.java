@@ -174,6 +174,59 @@ class ConsoleTruthTest {
     }
 
     @Test
+    void aVoidFormThatIsSentAgainAfterItsVoidWasRetractedSaysSoAndThenGivesANewOne() {
+        storeClicks(243, "lost-answer");
+        browser.open("/clicks?id=lost-answer");
+        browser.script("""
+                window.real = fetch;
+                window.fetch = (url, request) => request.method !== 'POST' ? real(url, request)
+                    : real(url, request).then(() => Promise.reject(new TypeError('lost')))""");
+        voidTheClick();
+        browser.seesInCard("Void this click", UNKNOWN);
+        browser.script("window.fetch = window.real");
+        String first = cluster.node(1).read("/v1/verdicts?click_id=lost-answer").at("/verdicts/0/verdict_id").asString();
+        cluster.store("/v1/verdicts", List.of(verdict(first, "lost-answer", "retract")));
+
+        voidTheClick();
+        browser.seesInCard("Void this click", "Nothing was credited", "retracted since");
+        voidTheClick();
+
+        browser.seesInCard("Click", "State void");
+    }
+
+    @Test
+    void aRuleIsConfirmedWithTheClicksThatARetractionHasBilledSinceItsPreview() {
+        storeClicks(244, "billed-again", "billed-again-too");
+        long wide = applyRule(244);
+        browser.open("/rules/" + wide);
+        browser.sees("Clicks voided 2", "watching");
+        browser.open("/rules/new");
+        browser.setTime("from", "2027-11-09T12:00");
+        browser.setTime("to", "2027-11-09T13:00");
+        browser.type("advertiser_id", "244");
+        browser.type("ad_id", "1" + Keys.ENTER);
+        browser.sees("Clicks to void 0");
+        change("/v1/rules/" + wide + "/retract", Map.of());
+        ManualCluster.eventually()
+                .until(() -> cluster.node(1).read("/v1/rules/" + wide).get("state").asString().equals("retracted"));
+
+        browser.click("Apply this rule");
+
+        browser.seesIn("dialog", "It voids 2 clicks");
+        browser.click("Cancel");
+    }
+
+    @Test
+    void aRuleIsRetractedWithItsReasons() {
+        browser.open("/rules/" + applyRule(245));
+        browser.type("reason", "wrong source");
+        browser.type("public_reason", "found valid on review" + Keys.ENTER);
+        browser.click("Retract the rule");
+
+        browser.seesInCard("Rule", "Reason of the retraction wrong source", "Its public reason found valid on review");
+    }
+
+    @Test
     void aProxysSignInPageIsNeitherSavedNorTheEndOfRefreshing() {
         storeClicks(146, "behind-a-proxy");
         browser.open("/advertisers/146");
@@ -430,6 +483,7 @@ class ConsoleTruthTest {
                                 .asString(),
                         "again",
                         "retract")));
+        browser.sees("Withdrawn singly since: 1 of these voids");
         browser.open("/rules/new");
         browser.setTime("from", "2027-11-09T12:00");
         browser.setTime("to", "2027-11-09T13:00");
