@@ -1,5 +1,7 @@
 # `void --retract` of one click reinstated an earlier click with its id
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A list of bare ids voided a click. The id came again a day later, and the list was sent again and refused, with the advice to give the time. That was done, and the row with the time was later retracted.

@@ -1,5 +1,7 @@
 # `void --retract` left the clicks of a mended file void
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model. A file was voided, saved by an editor that drops milliseconds, sent again, and retracted, with exit 0. 99 of 100 clicks stayed void.
 
 **Cause.** A row's verdict id holds its time, but a time that is near enough names the same click. So each click had two voids, and the first one's id can't be guessed.

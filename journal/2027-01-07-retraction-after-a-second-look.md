@@ -1,5 +1,7 @@
 # `void --retract` exited with 0 and left a file's second voids
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the fixes, made by a model.
 
 **How it showed.** A file was voided, retracted, and voided again with `--verdict-id`, as the manual advises. A `--retract` without that option exited with 0, and the clicks stayed void.

@@ -1,5 +1,7 @@
 # `void --retract` succeeded, and the click stayed void
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A file listed an id with no time, and that void found no click. Later the id was used again, and the file voided the new click by its time. Cut down to the id, it was retracted

@@ -1,5 +1,7 @@
 # `void --retract` succeeded while the file's void stood on an old click
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A file voided a click on day 40, was mended, and voided it again. On day 63 `--retract` withdrew one void and exited with 0, and the click stayed

@@ -1,5 +1,7 @@
 # `void --retract` reinstated an earlier click with the row's id
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model. A plain list voided a click. Two days later its id was used again, and a file at the same path voided the new click by
 its time, and was retracted. Both clicks were billed.
 

@@ -1,5 +1,7 @@
 # A retraction overlooked a second void whose stem ends like a path's
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the fix for second voids, made by a model.
 
 **How it showed.** One token voided a file, voided it again with `--verdict-id`, and retracted it without. The command exited with 0, and the clicks stayed void.

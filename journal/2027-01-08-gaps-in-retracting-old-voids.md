@@ -1,5 +1,7 @@
 # Three gaps in `void --retract` on old clicks
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of [the fix before](2027-01-07-retraction-of-an-old-click.md), made by a model.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # `void --retract` exited with 0 though the row had voided the click before it had an id
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A list of ids was voided, given a `verdict_id` column, sent again, and retracted. The command reported success. The first void stood, and the day sealed without the click.

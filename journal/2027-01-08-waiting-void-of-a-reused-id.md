@@ -1,5 +1,7 @@
 # `--retract` overlooked a waiting void if its id had had a click before
 
+Superseded by [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A file voided an id with no time, and the void waited. The row gained a `verdict_id`, was sent again and was retracted, with exit code 0. The id's next click was then void.

@@ -184,7 +184,10 @@ class ConsoleTruthTest {
         voidTheClick();
         browser.seesInCard("Void this click", UNKNOWN);
         browser.script("window.fetch = window.real");
-        String first = cluster.node(1).read("/v1/verdicts?click_id=lost-answer").at("/verdicts/0/verdict_id").asString();
+        String first = cluster.node(1)
+                .read("/v1/verdicts?click_id=lost-answer")
+                .at("/verdicts/0/verdict_id")
+                .asString();
         cluster.store("/v1/verdicts", List.of(verdict(first, "lost-answer", "retract")));
 
         voidTheClick();
@@ -208,7 +211,11 @@ class ConsoleTruthTest {
         browser.sees("Clicks to void 0");
         change("/v1/rules/" + wide + "/retract", Map.of());
         ManualCluster.eventually()
-                .until(() -> cluster.node(1).read("/v1/rules/" + wide).get("state").asString().equals("retracted"));
+                .until(() -> cluster.node(1)
+                        .read("/v1/rules/" + wide)
+                        .get("state")
+                        .asString()
+                        .equals("retracted"));
 
         browser.click("Apply this rule");
 

@@ -105,7 +105,9 @@ class FraudDeskTest {
     @Test
     void exportedClicksCanBeVoidedAndReinstatedAsAFile() throws IOException {
         String csv = run("clicks", "3", "7", "--source=shop", FROM, TO).out();
-        assertThat(csv.lines()).hasSize(4).contains("c92,3,7," + YESTERDAY + ",1000,shop," + YESTERDAY + ",click,false");
+        assertThat(csv.lines())
+                .hasSize(4)
+                .contains("c92,3,7," + YESTERDAY + ",1000,shop," + YESTERDAY + ",click,false");
         assertThat(cluster.node(1)
                         .list(
                                 "/v1/advertisers/3/ads/7/clicks?from=" + YESTERDAY + "&to=2027-01-06T00:00:00Z",

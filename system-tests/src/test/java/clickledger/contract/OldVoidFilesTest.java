@@ -1,6 +1,5 @@
 package clickledger.contract;
 
-import java.util.stream.Stream;
 import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,7 +152,8 @@ class OldVoidFilesTest {
     void countsAsOfAnEarlierDayEndOnThatDay() {
         cluster.publish();
 
-        Command counts = Command.run(cluster.local().directory(), "counts", "9", "--csv", "--as-of=" + day(40).plusSeconds(60));
+        Command counts =
+                Command.run(cluster.local().directory(), "counts", "9", "--csv", "--as-of=" + day(40).plusSeconds(60));
 
         assertThat(counts.succeeded().out()).contains(day(40).toString().substring(0, 10));
     }
@@ -179,7 +180,10 @@ class OldVoidFilesTest {
         Path file = Files.write(
                 folder.resolve(clickId + ".csv"),
                 List.of("click_id,event_time", clickId + "," + (time == null ? "" : time)));
-        return Command.run(cluster.local().directory(), Stream.concat(Stream.of("void", file.toString()), Stream.of(options)).toArray(String[]::new));
+        return Command.run(
+                cluster.local().directory(),
+                Stream.concat(Stream.of("void", file.toString()), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     private static long clicksOf(long advertiser) {

@@ -1,8 +1,5 @@
 package clickledger.contract;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import tools.jackson.databind.JsonNode;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +25,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Rules and verdicts that meet a silent node, come twice, or name an odd source. */
@@ -161,9 +161,7 @@ class RuleCommandsTest {
         assertThat(send("void --retract --all", own).succeeded().err()).contains("1 voids of rules still stand");
         assertThat(isVoid("ruled")).isTrue();
 
-        send(
-                        "void --retract",
-                        "click_id,verdict_id\nruled," + firstVerdictId("ruled"))
+        send("void --retract", "click_id,verdict_id\nruled," + firstVerdictId("ruled"))
                 .succeeded();
         assertThat(isVoid("ruled"))
                 .as("void after a row has named the rule's void")
@@ -174,17 +172,27 @@ class RuleCommandsTest {
     void aRuleWhoseVoidsWereWithdrawnSaysSoAndItsTermsPromiseNoMore() {
         cluster.store("/v1/clicks", List.of(Api.click("freed", 21, 7, NOW, 1000), Api.click("held", 21, 7, NOW, 20)));
         String rule = "void --advertiser 21 --json " + RANGE;
-        String id = run(rule + " --apply").succeeded().lastLineAsJson().get("rule_id").asString();
+        String id = run(rule + " --apply")
+                .succeeded()
+                .lastLineAsJson()
+                .get("rule_id")
+                .asString();
         cluster.store("/v1/verdicts", Collections.nCopies(2, Api.verdict(firstVerdictId("freed"), "freed", "retract")));
 
-        ManualCluster.eventually().untilAsserted(() -> assertThat(Api.row(cluster.node(2).read("/v1/rules/" + id), "voided_clicks", "withdrawn_clicks", "withdrawn_cost_micros"))
-                .isEqualTo("2 1 1000"));
+        ManualCluster.eventually()
+                .untilAsserted(() -> assertThat(Api.row(
+                                cluster.node(2).read("/v1/rules/" + id),
+                                "voided_clicks",
+                                "withdrawn_clicks",
+                                "withdrawn_cost_micros"))
+                        .isEqualTo("2 1 1000"));
         assertThat(run("clicks 21 7 " + RANGE).succeeded().out())
                 .containsPattern("freed,.*,click,false")
                 .containsPattern("held,.*,click,true");
         JsonNode preview = run(rule).succeeded().lastLineAsJson();
         assertThat(Api.row(preview, "clicks", "cost_micros", "already_void")).isEqualTo("0 0 1");
-        assertThat(Api.row(preview.get("existing_rule"), "rule_id", "billed_clicks")).isEqualTo(id + " 1");
+        assertThat(Api.row(preview.get("existing_rule"), "rule_id", "billed_clicks"))
+                .isEqualTo(id + " 1");
         Command again = run(rule + " --apply");
         assertThat(again.exitCode()).isOne();
         assertThat(again.err()).contains("1 of its clicks are billed", "--reason");
@@ -197,8 +205,15 @@ class RuleCommandsTest {
     @Test
     void aRulesRetractionKeepsItsReasonsAndCannotBeNarrowed() {
         cluster.store("/v1/clicks", List.of(Api.click("cleared", 22, 7, NOW, 1000)));
-        String id = run("void --advertiser 22 --apply --json " + RANGE).succeeded().lastLineAsJson().get("rule_id").asString();
-        assertThat(cluster.node(1).post("/v1/rules/" + id + "/retract", Map.of("advertiser_id", 1)).status()).isEqualTo(400);
+        String id = run("void --advertiser 22 --apply --json " + RANGE)
+                .succeeded()
+                .lastLineAsJson()
+                .get("rule_id")
+                .asString();
+        assertThat(cluster.node(1)
+                        .post("/v1/rules/" + id + "/retract", Map.of("advertiser_id", 1))
+                        .status())
+                .isEqualTo(400);
 
         String retract = "rules retract " + id + " --reason mistaken --public-reason reviewed";
         assertThat(run(retract).succeeded().out()).contains("retraction_reason mistaken");
@@ -229,7 +244,10 @@ class RuleCommandsTest {
     }
 
     private static String firstVerdictId(String clickId) {
-        return cluster.node(1).read("/v1/verdicts?click_id=" + clickId).at("/verdicts/0/verdict_id").asString();
+        return cluster.node(1)
+                .read("/v1/verdicts?click_id=" + clickId)
+                .at("/verdicts/0/verdict_id")
+                .asString();
     }
 
     private static Command send(String command, String rows) throws IOException {

@@ -1,14 +1,12 @@
 package clickledger.contract;
 
-import tools.jackson.databind.JsonNode;
-import java.util.stream.IntStream;
-import clickledger.core.io.Sha256;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.io.Sha256;
 import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,11 +15,13 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger void} does what its user meant, or fails and says why. Each test has advertisers of its own. */
 class VoidFilesTest {
@@ -176,7 +176,8 @@ class VoidFilesTest {
     void aRetractionWithNoTimeLeavesWhatTheFileGaveALaterClickWithItsId() throws IOException {
         run("void", file("weekly.csv", "click_id,event_time", "weekly," + NOW)).succeeded();
 
-        run("void", "--retract", "--leave-others", file("weekly.csv", "click_id", "weekly")).succeeded();
+        run("void", "--retract", "--leave-others", file("weekly.csv", "click_id", "weekly"))
+                .succeeded();
 
         assertThat(List.of(clicksOf(114), clicksOf(115))).containsExactly(1L, 0L);
     }
@@ -256,7 +257,8 @@ class VoidFilesTest {
     void whatRelease030GaveFromThePathIsWithdrawn() throws IOException {
         String file = file("handed-over.csv", "click_id", "handed-over");
         String hash = Sha256.hex(List.of(("first\n" + file).getBytes(UTF_8))).substring(0, 12);
-        run("void", "--verdict-id=handed-over.csv-" + hash, file, newToken("first")).succeeded();
+        run("void", "--verdict-id=handed-over.csv-" + hash, file, newToken("first"))
+                .succeeded();
 
         run("void", "--retract", file).succeeded();
 
@@ -266,7 +268,9 @@ class VoidFilesTest {
     @Test
     void theVoidsThatAreLeftArePrintedAsAFileThatRetractsThem() throws IOException {
         List<String> ids = List.of("NULL", "=1+1", " a,\"b\"", "two\nlines", "click_id", "Zürich");
-        cluster.store("/v1/verdicts", ids.stream().map(id -> verdict(id, "=odd,id", "void")).toList());
+        cluster.store(
+                "/v1/verdicts",
+                ids.stream().map(id -> verdict(id, "=odd,id", "void")).toList());
         String file = file("left.ndjson", "{\"click_id\": \"=odd,id\"}\n".repeat(2) + "{\"click_id\": \"plain\"}");
         run("void", file).succeeded();
 
@@ -274,10 +278,16 @@ class VoidFilesTest {
 
         assertThat(retracted.exitCode()).isOne();
         assertThat(retracted.err()).contains("3 rows", "6 voids still stand", "--all", "--leave-others");
-        assertThat(rows(run("void", "--retract", "--json", file).lastLineAsJson().get("left_voids"), "verdict_id"))
+        assertThat(rows(
+                        run("void", "--retract", "--json", file)
+                                .lastLineAsJson()
+                                .get("left_voids"),
+                        "verdict_id"))
                 .isEqualTo(ids);
         assertThat(clicksOf(21)).isOne();
-        assertThat(run("void", "--retract", file("left.csv", retracted.out())).succeeded().out())
+        assertThat(run("void", "--retract", file("left.csv", retracted.out()))
+                        .succeeded()
+                        .out())
                 .startsWith("6 rows: 6 accepted");
         assertThat(clicksOf(21)).isEqualTo(2);
     }
@@ -286,7 +296,9 @@ class VoidFilesTest {
     void voidsPastTheListedVerdictsAreWithdrawnOrCounted() throws IOException {
         cluster.store(
                 "/v1/verdicts",
-                IntStream.rangeClosed(0, 200).mapToObj(n -> verdict("v" + n, "crowded", "void")).toList());
+                IntStream.rangeClosed(0, 200)
+                        .mapToObj(n -> verdict("v" + n, "crowded", "void"))
+                        .toList());
         String file = file("crowded.csv", "click_id", "crowded");
         run("void", file).succeeded();
 
@@ -296,7 +308,8 @@ class VoidFilesTest {
             assertThat(retracted.err()).contains("crowded stays void by 1 voids that aren't listed");
         }
 
-        run("void", "--retract", file("last.csv", "click_id,verdict_id", "crowded,v200")).succeeded();
+        run("void", "--retract", file("last.csv", "click_id,verdict_id", "crowded,v200"))
+                .succeeded();
         run("void", "--retract", file).succeeded();
         assertThat(clicksOf(47)).isOne();
     }
@@ -318,10 +331,20 @@ class VoidFilesTest {
 
         JsonNode listed = cluster.node(2).read("/v1/verdicts?click_id=states");
 
-        assertThat(rows(listed.get("verdicts").valueStream().filter(row -> row.hasNonNull("state")).toList(), "verdict_id", "action", "state"))
+        assertThat(rows(
+                        listed.get("verdicts")
+                                .valueStream()
+                                .filter(row -> row.hasNonNull("state"))
+                                .toList(),
+                        "verdict_id",
+                        "action",
+                        "state"))
                 .containsExactly("a void standing", "b void withdrawn", "c void waiting", "d void withdrawn");
         assertThat(Api.row(listed, "standing_voids", "waiting_voids")).isEqualTo("1 1");
-        assertThat(cluster.node(2).read("/v1/verdicts?click_id=never-came").at("/verdicts/0/state").asString())
+        assertThat(cluster.node(2)
+                        .read("/v1/verdicts?click_id=never-came")
+                        .at("/verdicts/0/state")
+                        .asString())
                 .isEqualTo("expired");
     }
 
@@ -505,7 +528,9 @@ class VoidFilesTest {
 
     private static void assertLeft(String file, String printed) {
         Command retracted = run("void", "--retract", file);
-        assertThat(retracted.exitCode()).as("the exit code while a void is left").isOne();
+        assertThat(retracted.exitCode())
+                .as("the exit code while a void is left")
+                .isOne();
         assertThat(retracted.out()).contains(printed);
     }
 

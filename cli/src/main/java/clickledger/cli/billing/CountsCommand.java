@@ -1,6 +1,5 @@
 package clickledger.cli.billing;
 
-import java.util.Objects;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -38,7 +38,10 @@ public final class CountsCommand implements Callable<Integer> {
             description = "Windows from this time on (24 hours before --to, from the start of that hour or day).")
     private @Nullable String from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "Windows before this time (the next full hour after --as-of, or after now).")
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            description = "Windows before this time (the next full hour after --as-of, or after now).")
     private @Nullable String to;
 
     @Option(names = "--step", paramLabel = "STEP", description = "minute, hour (the default) or day.")
@@ -100,7 +103,8 @@ public final class CountsCommand implements Callable<Integer> {
         QueryString query = subject.ad != null
                 ? QueryString.of("/v1/advertisers/%s/ads/%s/counts" + extension, advertiser, subject.ad)
                 : QueryString.of("/v1/advertisers/%s/" + (subject.byAd ? "ads" : "counts") + extension, advertiser);
-        query = query.with("step", subject.byAd ? null : Objects.requireNonNullElse(step, "hour")).with("as_of", asOf);
+        query = query.with("step", subject.byAd ? null : Objects.requireNonNullElse(step, "hour"))
+                .with("as_of", asOf);
         if (from != null && to != null) {
             return query.with("from", from).with("to", to);
         }

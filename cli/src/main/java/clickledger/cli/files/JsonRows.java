@@ -23,7 +23,15 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) implements RowSource {
     private static final Set<String> LISTED = Set.of(
-            "click_id", "advertiser_id", "ad_id", "event_time", "cost_micros", "source", "received_at", "status", "void");
+            "click_id",
+            "advertiser_id",
+            "ad_id",
+            "event_time",
+            "cost_micros",
+            "source",
+            "received_at",
+            "status",
+            "void");
 
     private record Property(String name, @Nullable Cell value) {}
 

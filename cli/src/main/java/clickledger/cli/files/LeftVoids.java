@@ -31,7 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** Asks the cluster, after a retraction's last row, which voids still stand or wait on its click ids. That decides the exit code. */
 final class LeftVoids implements Closeable {
     /** A row of the file that it prints, which {@code --retract} reads. {@code eventTime} is the click's. */
-    record Left(String clickId, String verdictId, String state, @Nullable Instant eventTime, String author) {
+    record Left(
+            String clickId,
+            String verdictId,
+            String state,
+            @Nullable Instant eventTime,
+            String author) {
         private static final List<String> COLUMNS = List.of("click_id", "verdict_id", "state", "event_time", "author");
 
         private List<String> row() {
@@ -80,14 +85,16 @@ final class LeftVoids implements Closeable {
             listAgain(client, output);
         } catch (ApiException failure) {
             summary.print(output);
-            throw new IOException("can't tell whether a void is left, so send it again: " + failure.getMessage(), failure);
+            throw new IOException(
+                    "can't tell whether a void is left, so send it again: " + failure.getMessage(), failure);
         }
         boolean fails = !accepted && !left.isEmpty();
         output.report(new Report(summary, left, unlisted), _ -> {
             if (fails) {
                 // Standard output is then the file, and nothing else.
                 output.progress("%s", summary.text());
-                output.text(csv(List.of(Left.COLUMNS)) + csv(left.stream().map(Left::row).toList()));
+                output.text(csv(List.of(Left.COLUMNS))
+                        + csv(left.stream().map(Left::row).toList()));
             } else {
                 summary.print(output);
             }
@@ -99,11 +106,13 @@ final class LeftVoids implements Closeable {
             output.progress("%,d other voids on these click ids were left as they are", left.size());
         }
         if (fails) {
-            throw new IOException(left.size() + " voids still stand or wait on these click ids. Standard output lists"
-                    + " them, as a file for --retract. Add --all to withdraw them too, or --leave-others to accept them");
+            throw new IOException(
+                    left.size() + " voids still stand or wait on these click ids. Standard output lists"
+                            + " them, as a file for --retract. Add --all to withdraw them too, or --leave-others to accept them");
         }
         if (unlisted > 0) {
-            throw new IOException(unlisted + " voids that the cluster can't list still stand or wait on these click ids");
+            throw new IOException(
+                    unlisted + " voids that the cluster can't list still stand or wait on these click ids");
         }
         if (isUntold) {
             throw new IOException("the cluster can't tell whether a void is left until its upgrade is finished;"
@@ -130,8 +139,9 @@ final class LeftVoids implements Closeable {
             isUntold = true;
             return;
         }
-        List<ListedVoids.Listed> live =
-                listed.voids().stream().filter(ListedVoids.Listed::standsOrWaits).toList();
+        List<ListedVoids.Listed> live = listed.voids().stream()
+                .filter(ListedVoids.Listed::standsOrWaits)
+                .toList();
         if ((live.isEmpty() && more <= 0) || !idsWithVoids.add(listed.clickId())) {
             return;
         }

@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
  * @param unlisted how many more stand or wait; null while the cluster can't tell, which is until its upgrade is finished
  * @param isFull whether later verdicts may be missing from the list, withdrawn voids too
  */
-record ListedVoids(String clickId, List<Listed> voids, @Nullable Long unlisted, boolean isFull) {
+record ListedVoids(
+        String clickId, List<Listed> voids, @Nullable Long unlisted, boolean isFull) {
     private static final int MAX_LISTED = 200;
 
     /** {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found. */

@@ -21,7 +21,9 @@ record NamedClick(Instant eventTime, boolean isVoid) {
         JsonNode story;
         try {
             story = client.get("/v1/clicks?click_id=" + URLEncoder.encode(row.clickId(), UTF_8)
-                    + (row.eventTime() == null ? "" : "&event_time=" + row.eventTime().toEpochMilli()));
+                    + (row.eventTime() == null
+                            ? ""
+                            : "&event_time=" + row.eventTime().toEpochMilli()));
         } catch (ApiException failure) {
             if (isNotFound(failure) && !hasTooManyAttempts(failure)) {
                 return null;

@@ -61,10 +61,11 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
         } catch (ApiException failure) {
             return switch (String.valueOf(failure.code())) {
                 case "unauthorized", "forbidden" -> throw failure;
-                case "invalid" -> completedFuture(new Outcome(Outcome.Status.REJECTED, "invalid", failure.getMessage()));
+                case "invalid" ->
+                    completedFuture(new Outcome(Outcome.Status.REJECTED, "invalid", failure.getMessage()));
                 default ->
-                    completedFuture(
-                            new Outcome(Outcome.Status.RETRY, "unknown", "can't read its voids: " + failure.getMessage()));
+                    completedFuture(new Outcome(
+                            Outcome.Status.RETRY, "unknown", "can't read its voids: " + failure.getMessage()));
             };
         }
     }
@@ -153,14 +154,21 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
     private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, Verdict own) {
         return client.submit(retraction(own, own.verdictId(), Verdict.Action.RETRACT_IF_FOUND))
                 .thenComposeAsync(
-                        outcome ->
-                                "void_came_later".equals(outcome.code()) ? client.submit(own) : completedFuture(outcome),
+                        outcome -> "void_came_later".equals(outcome.code())
+                                ? client.submit(own)
+                                : completedFuture(outcome),
                         Thread::startVirtualThread);
     }
 
     private static Verdict retraction(Verdict row, String verdictId, Verdict.Action action) {
         return new Verdict(
-                verdictId, row.clickId(), action, row.reason(), row.eventTime(), row.advertiserId(), row.publicReason());
+                verdictId,
+                row.clickId(),
+                action,
+                row.reason(),
+                row.eventTime(),
+                row.advertiserId(),
+                row.publicReason());
     }
 
     private Outcome noVoid(VerdictRow row) {
@@ -168,7 +176,9 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
                 ? "no void of the last 60 days names this click_id, a rule's aside"
                 : "no void that a sender gave this click_id in the last 60 days has the verdict id "
                         + row.verdict().verdictId()
-                        + (row.ids() == null ? "" : "; was the file sent from another path, or with another --verdict-id?");
+                        + (row.ids() == null
+                                ? ""
+                                : "; was the file sent from another path, or with another --verdict-id?");
         return new Outcome(Outcome.Status.REJECTED, "no_void", detail);
     }
 

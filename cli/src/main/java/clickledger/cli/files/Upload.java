@@ -1,6 +1,5 @@
 package clickledger.cli.files;
 
-import java.util.Locale;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -15,6 +14,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -69,10 +69,18 @@ final class Upload<T> {
             String counts = String.format(
                     Locale.ROOT,
                     "%,d rows: %,d accepted, %,d duplicate, %,d bad, %,d unconfirmed",
-                    rows, accepted, duplicate, bad, unconfirmed);
+                    rows,
+                    accepted,
+                    duplicate,
+                    bad,
+                    unconfirmed);
             return pending == 0
                     ? counts
-                    : String.format(Locale.ROOT, "%s%n%,d more are stored, but their click or void is not known", counts, pending);
+                    : String.format(
+                            Locale.ROOT,
+                            "%s%n%,d more are stored, but their click or void is not known",
+                            counts,
+                            pending);
         }
     }
 

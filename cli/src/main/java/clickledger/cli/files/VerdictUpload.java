@@ -48,7 +48,9 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
             throw new BadRow("a row that retracts needs the verdict_id of its void; to withdraw what this file has"
                     + " voided, send those rows with --retract");
         }
-        if (isVoid(verdict) && row.isListedDuplicate() && (verdict.eventTime() == null || verdict.advertiserId() == null)) {
+        if (isVoid(verdict)
+                && row.isListedDuplicate()
+                && (verdict.eventTime() == null || verdict.advertiserId() == null)) {
             // A vendor may call a kind of fraud so, and to leave that out would bill it.
             throw new BadRow("it may be a listing's duplicate, whose click may be an honest one; delete the row,"
                     + " or to void that click, the status column");

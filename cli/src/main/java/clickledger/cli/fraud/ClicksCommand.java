@@ -25,7 +25,15 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClicksCommand implements Callable<Integer> {
     private static final List<String> COLUMNS = List.of(
-            "click_id", "advertiser_id", "ad_id", "event_time", "cost_micros", "source", "received_at", "status", "void");
+            "click_id",
+            "advertiser_id",
+            "ad_id",
+            "event_time",
+            "cost_micros",
+            "source",
+            "received_at",
+            "status",
+            "void");
     private static final int ROWS_A_WRITE = 1000;
 
     @Parameters(index = "0", paramLabel = "ADVERTISER", description = "The advertiser's id.")

@@ -1,16 +1,16 @@
 package clickledger.cli.fraud;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -30,9 +30,14 @@ public final class RulesCommand {
     void retract(
             @Parameters(paramLabel = "RULE", description = "The rule's number.") long id,
             @Option(names = "--reason", paramLabel = "TEXT", description = "Why it is retracted. Only staff see it.")
-                    @Nullable String reason,
-            @Option(names = "--public-reason", paramLabel = "TEXT", description = "Why its clicks are billed again, for their advertisers.")
-                    @Nullable String publicReason,
+                    @Nullable
+                    String reason,
+            @Option(
+                            names = "--public-reason",
+                            paramLabel = "TEXT",
+                            description = "Why its clicks are billed again, for their advertisers.")
+                    @Nullable
+                    String publicReason,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException, InterruptedException {

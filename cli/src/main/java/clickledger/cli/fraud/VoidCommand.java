@@ -1,15 +1,11 @@
 package clickledger.cli.fraud;
 
-import picocli.CommandLine.Model.OptionSpec;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import java.util.Objects;
-import clickledger.cli.files.VerdictFiles.OtherVoids;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.billing.Wording;
 import clickledger.cli.files.FileOptions;
 import clickledger.cli.files.VerdictFiles;
+import clickledger.cli.files.VerdictFiles.OtherVoids;
 import clickledger.client.ClickLedgerClient;
 import clickledger.core.fraud.RuleRequests;
 import java.io.IOException;
@@ -18,13 +14,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger void}. */
@@ -52,11 +52,13 @@ public final class VoidCommand implements Callable<Integer> {
     @Option(
             names = "--verdict-id",
             paramLabel = "ID",
-            description =
-                    "The stem of the ids of rows that give none (default: made from the file's path).")
+            description = "The stem of the ids of rows that give none (default: made from the file's path).")
     private @Nullable String verdictId;
 
-    @Option(names = "--retract", description = "Withdraw the voids that these files gave. Fails, and lists them, if other senders' or files' voids are left on these click ids.")
+    @Option(
+            names = "--retract",
+            description =
+                    "Withdraw the voids that these files gave. Fails, and lists them, if other senders' or files' voids are left on these click ids.")
     private boolean retract;
 
     @Option(names = "--all", description = "With --retract: withdraw those other voids too, but not a rule's.")
@@ -128,7 +130,8 @@ public final class VoidCommand implements Callable<Integer> {
     }
 
     private void refuseFileOptions() {
-        for (OptionSpec option : Objects.requireNonNull(command.mixins().get("fileOptions")).options()) {
+        for (OptionSpec option :
+                Objects.requireNonNull(command.mixins().get("fileOptions")).options()) {
             if (!option.longestName().equals("--dry-run")
                     && command.commandLine().getParseResult().hasMatchedOption(option)) {
                 throw new IllegalArgumentException(option.longestName() + " is for files, and not for a rule");
@@ -173,10 +176,12 @@ public final class VoidCommand implements Callable<Integer> {
 
     private static String describe(JsonNode existing) {
         long billed = existing.get("billed_clicks").longValue();
-        return "rule " + Wording.text(existing, "rule_id") + " has these terms already, so applying them changes nothing"
+        return "rule " + Wording.text(existing, "rule_id")
+                + " has these terms already, so applying them changes nothing"
                 + (billed == 0
                         ? ""
-                        : "; " + billed + " of its clicks are billed. If their voids were withdrawn, give another --reason"
+                        : "; " + billed
+                                + " of its clicks are billed. If their voids were withdrawn, give another --reason"
                                 + " to void them by a new rule");
     }
 

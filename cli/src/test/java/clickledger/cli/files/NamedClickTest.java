@@ -15,8 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Only a node can say that an id is unknown. */
 class NamedClickTest {
-    private static final Verdict ROW =
-            new Verdict("list", "a", Verdict.Action.RETRACT, null, null, null, null);
+    private static final Verdict ROW = new Verdict("list", "a", Verdict.Action.RETRACT, null, null, null, null);
 
     @Test
     void aProxysNotFoundIsNoAnswer() {

@@ -45,7 +45,9 @@ final class ClickClaims {
             totals.add(machine.turnsFrom());
         }
         if (machine.withdrawals() != null) {
-            machine.withdrawals().forEach(rule -> totals.addAll(List.of(rule.clicks(), rule.costMicros().longValue())));
+            machine.withdrawals()
+                    .forEach(rule -> totals.addAll(
+                            List.of(rule.clicks(), rule.costMicros().longValue())));
         }
         return Stream.of(
                         Stream.of(Claim.ofState(checkpoint, totals)),

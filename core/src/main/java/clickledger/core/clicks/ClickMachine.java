@@ -1,10 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.ItemStatus;
-import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.explain.Search.Withdrawn;
-import clickledger.core.clicks.verdicts.VoidStates;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.FiledClick;
@@ -16,17 +11,21 @@ import clickledger.core.clicks.salting.Batches;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.clicks.verdicts.VoidStates;
+import clickledger.core.explain.Search.Withdrawn;
 import clickledger.core.explain.ShardState;
 import clickledger.core.io.Since;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a click shard's log into statuses, numbered batches and rolled segments. All three are a function of the

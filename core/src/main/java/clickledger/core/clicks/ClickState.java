@@ -116,7 +116,8 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
-            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ -> true;
+            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ ->
+                true;
             default -> false;
         };
     }

@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.FormatGate;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.archive.Archive;
@@ -9,6 +8,7 @@ import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.io.FormatGate;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
@@ -290,8 +290,7 @@ final class Leader {
                 logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
                 logIf(beginsWithdrawals(screen.group()), new ClickEntry.CountWithdrawals()));
         CompletableFuture<Stored> answer = logIf(hasMisses, new ClickEntry.Misses(screen.misses()))
-                .thenCompose(_ -> begun
-                        .thenCompose(_ -> {
+                .thenCompose(_ -> begun.thenCompose(_ -> {
                             CompletableFuture<Stored> stored = new CompletableFuture<>();
                             enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
                             return stored;
@@ -308,7 +307,8 @@ final class Leader {
     }
 
     private boolean beginsWithdrawals(Writes.VerdictGroup group) {
-        return !machine.withdrawals().hasBegun() && context.allows(FormatGate.RULE_SALT)
+        return !machine.withdrawals().hasBegun()
+                && context.allows(FormatGate.RULE_SALT)
                 && group.verdicts().stream().anyMatch(verdict -> RuleWithdrawals.saltOf(verdict) != null);
     }
 

@@ -1,7 +1,7 @@
 package clickledger.core.explain;
 
-import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.model.Attempt;

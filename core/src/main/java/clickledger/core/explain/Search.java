@@ -1,16 +1,16 @@
 package clickledger.core.explain;
 
-import java.math.BigInteger;
-import clickledger.core.io.Since;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Request;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +60,12 @@ public final class Search {
 
     /** Clicks and duplicates, in the order of the log. {@code markVoid} asks which of the clicks are void now. */
     @Format("search.select-attempts")
-    public record SelectAttempts(ClickFilter filter, long fromPosition, long endPosition, int limit, @Since(3) boolean markVoid)
-            implements Request<Attempts> {
+    public record SelectAttempts(
+            ClickFilter filter,
+            long fromPosition,
+            long endPosition,
+            int limit,
+            @Since(3) boolean markVoid) implements Request<Attempts> {
         @Override
         public Lane lane() {
             return Lane.BULK;
@@ -70,7 +74,10 @@ public final class Search {
 
     /** {@code voidPositions} is null unless it was asked for. */
     @Format("search.attempts")
-    public record Attempts(List<StoredAttempt> attempts, long nextPosition, @Since(3) @Nullable List<Long> voidPositions) {
+    public record Attempts(
+            List<StoredAttempt> attempts,
+            long nextPosition,
+            @Since(3) @Nullable List<Long> voidPositions) {
         public Attempts(List<StoredAttempt> attempts, long nextPosition) {
             this(attempts, nextPosition, null);
         }

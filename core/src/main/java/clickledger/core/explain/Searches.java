@@ -58,7 +58,8 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                 });
             case Search.ReadWithdrawals(List<String> salts) ->
                 context.readBarrier()
-                        .thenApply(_ -> new Search.Withdrawals(salts.stream().map(shard::withdrawnOf).toList()));
+                        .thenApply(_ -> new Search.Withdrawals(
+                                salts.stream().map(shard::withdrawnOf).toList()));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
             case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
             case Search.SumClicks sum ->

@@ -1,7 +1,7 @@
 package clickledger.core.explain;
 
-import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.model.Verdict;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;

@@ -1,6 +1,5 @@
 package clickledger.core.explain;
 
-import clickledger.core.clicks.verdicts.VoidStates;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.ids.Decision;
@@ -16,6 +15,7 @@ import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.ToldVerdict;
 import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
@@ -41,7 +41,10 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
             VoidStates voids = request.withStates() ? shard.voidStates(request.clickId()) : null;
             KnownClick latest = request.eventTimeMs() == null ? ids.find(request.clickId(), nowMs) : null;
             IdHistory history = ids.history();
-            return context.loop().query(() -> request.verdictsOnly() ? list(verdicts, voids, history) : tell(request, latest, verdicts, history, nowMs));
+            return context.loop()
+                    .query(() -> request.verdictsOnly()
+                            ? list(verdicts, voids, history)
+                            : tell(request, latest, verdicts, history, nowMs));
         });
     }
 

@@ -1,9 +1,10 @@
 package clickledger.core.fraud;
 
 import static clickledger.core.model.Verdict.RULE_AUTHOR_PREFIX;
-import clickledger.core.model.RuleVerdictIds;
-import clickledger.core.io.Since;
+
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.tokens.Token.Act;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 @Format("rules.rule")
 public record Rule(
-        long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome,
-        @Since(3) @Nullable Reasons retractedFor, @Since(3) @Nullable String salt) {
+        long id,
+        RuleTerms terms,
+        Act created,
+        @Nullable Act retracted,
+        Outcome outcome,
+        @Since(3) @Nullable Reasons retractedFor,
+        @Since(3) @Nullable String salt) {
 
     /** Kept with each verdict. Only staff see the first. */
     public record Reasons(@Nullable String reason, @Nullable String publicReason) {
@@ -63,7 +69,9 @@ public record Rule(
 
     /** Of the rule that is this author, if one is. */
     static @Nullable Long idOf(String author) {
-        return author.startsWith(RULE_AUTHOR_PREFIX) ? Long.valueOf(author.substring(RULE_AUTHOR_PREFIX.length())) : null;
+        return author.startsWith(RULE_AUTHOR_PREFIX)
+                ? Long.valueOf(author.substring(RULE_AUTHOR_PREFIX.length()))
+                : null;
     }
 
     public String verdictId(long eventTimeMs) {

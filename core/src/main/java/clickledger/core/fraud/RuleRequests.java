@@ -1,11 +1,11 @@
 package clickledger.core.fraud;
 
-import org.jspecify.annotations.Nullable;
-import clickledger.core.io.Since;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the control shard's leader answers about fraud rules. */
 public final class RuleRequests {

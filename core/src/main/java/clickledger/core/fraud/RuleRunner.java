@@ -353,7 +353,15 @@ final class RuleRunner {
                 .map(VerdictRow::verdict)
                 .filter(given -> given.action() == Verdict.Action.VOID)
                 .map(given -> new Verdict(
-                        given.verdictId(), given.clickId(), Verdict.Action.RETRACT, why.reason(), null, given.author(), null, why.publicReason(), ClickRules.VERSION))
+                        given.verdictId(),
+                        given.clickId(),
+                        Verdict.Action.RETRACT,
+                        why.reason(),
+                        null,
+                        given.author(),
+                        null,
+                        why.publicReason(),
+                        ClickRules.VERSION))
                 .toList();
     }
 

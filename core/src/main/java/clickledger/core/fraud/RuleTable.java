@@ -1,16 +1,16 @@
 package clickledger.core.fraud;
 
-import clickledger.core.model.RuleVerdictIds;
-import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
@@ -36,7 +36,11 @@ public final class RuleTable implements Concern {
     sealed interface Entry {}
 
     @Format("rules.log.created")
-    record Created(String key, RuleTerms terms, Act act, @Since(3) @Nullable String salt) implements Entry {}
+    record Created(
+            String key,
+            RuleTerms terms,
+            Act act,
+            @Since(3) @Nullable String salt) implements Entry {}
 
     /** Unlike a bare {@link Created}, it has the rule's reach checked, and leaves its key if it makes no rule. */
     @Format(value = "rules.log.requested", since = 2)
@@ -149,7 +153,8 @@ public final class RuleTable implements Concern {
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case RuleRequests.Create create ->
-                log(nowMs -> new Requested(new Created(create.key(), create.terms(), new Act(nowMs, create.by()), newSalt(create, nowMs))));
+                log(nowMs -> new Requested(new Created(
+                        create.key(), create.terms(), new Act(nowMs, create.by()), newSalt(create, nowMs))));
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
@@ -322,8 +327,8 @@ public final class RuleTable implements Concern {
             throw new Refusal(
                     Refusal.Code.CONFLICT, "rule " + rule.id() + " is over 59 days old, and its voids are final");
         }
-        return replace(rule.retracting(entry.act(), entry.reasons()),
-                stored.work().next());
+        return replace(
+                rule.retracting(entry.act(), entry.reasons()), stored.work().next());
     }
 
     private Rule adopt(Stored stored) {

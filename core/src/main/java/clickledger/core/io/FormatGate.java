@@ -5,13 +5,13 @@ package clickledger.core.io;
  * a request or choose an encoding. It never chooses older rules.
  */
 public enum FormatGate {
-// Consensus
+    // Consensus
 
-// A replica's life
+    // A replica's life
 
-// The nodes and their shards
+    // The nodes and their shards
 
-// Verdicts and rules
+    // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
     VOID_STATES(3),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */

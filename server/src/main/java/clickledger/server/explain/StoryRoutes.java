@@ -1,14 +1,11 @@
 package clickledger.server.explain;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.util.stream.Collectors;
-import java.util.Map;
-import clickledger.core.io.FormatGate;
-import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ItemStatus;
@@ -26,13 +23,16 @@ import clickledger.server.http.Route;
 import clickledger.server.ingest.WriteAnswer;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A click's story. */
@@ -85,13 +85,16 @@ public final class StoryRoutes {
             VoidStates voids = read.voids();
             Map<Long, VoidStates.State> states = voids == null
                     ? Map.of()
-                    : voids.told().stream().collect(Collectors.toMap(VoidStates.Told::position, VoidStates.Told::state));
+                    : voids.told().stream()
+                            .collect(Collectors.toMap(VoidStates.Told::position, VoidStates.Told::state));
             return new VerdictList(
                     clickId,
                     read.verdicts().stream()
                             .map(stored -> new ListedVerdict(
                                     StoredVerdict.of(stored),
-                                    stored.verdict().action() == Verdict.Action.VOID ? states.get(stored.position()) : null))
+                                    stored.verdict().action() == Verdict.Action.VOID
+                                            ? states.get(stored.position())
+                                            : null))
                             .toList(),
                     Objects.requireNonNull(read.unlistedVoidsMs()).stream()
                             .map(Instant::ofEpochMilli)
@@ -150,7 +153,9 @@ public final class StoryRoutes {
 
         public static StoredVerdict of(AnsweredVerdict stored) {
             Verdict verdict = stored.verdict();
-            ItemResult answer = stored.status() == ItemStatus.ACCEPTED ? null : ItemResult.stored(0, stored.status(), verdict, stored.stampMs());
+            ItemResult answer = stored.status() == ItemStatus.ACCEPTED
+                    ? null
+                    : ItemResult.stored(0, stored.status(), verdict, stored.stampMs());
             return new StoredVerdict(
                     Instant.ofEpochMilli(stored.stampMs()),
                     answer == null ? "accepted" : answer.status().name().toLowerCase(Locale.ROOT),
@@ -203,7 +208,9 @@ public final class StoryRoutes {
                                 Refusal.Code.CONFLICT,
                                 "the verdicts of a click over 62 days old can't be listed until the upgrade is finished");
                     }
-                    return asked.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)));
+                    return asked.ask(
+                            node.spec().clickShardOf(clickId),
+                            new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)));
                 })
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }

@@ -1,12 +1,10 @@
 package clickledger.server.fraud;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.Set;
-import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -18,9 +16,11 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public final class RawClickRoutes {
                     row.attempt().source(),
                     Instant.ofEpochMilli(row.stampMs()),
                     row.decision(),
- isVoid);
+                    isVoid);
         }
     }
 
@@ -96,8 +96,8 @@ public final class RawClickRoutes {
         if (at.isEnd(node.spec()) || page.size() == limit || searchesLeft == 0) {
             return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.spec())));
         }
-        Search.SelectAttempts search =
-                new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size(), node.allows(FormatGate.VOID_STATES));
+        Search.SelectAttempts search = new Search.SelectAttempts(
+                filter, at.position(), Long.MAX_VALUE, limit - page.size(), node.allows(FormatGate.VOID_STATES));
         return node.forCall(call)
                 .ask(ShardId.click(at.shard()), search)
                 .thenComposeAsync(

@@ -1,22 +1,17 @@
 package clickledger.server.fraud;
 
-import clickledger.server.http.Problem;
-import clickledger.core.replica.Futures;
-import clickledger.core.explain.Search.Withdrawn;
-import clickledger.core.explain.Search;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import clickledger.core.io.FormatGate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.explain.Search;
+import clickledger.core.explain.Search.Withdrawn;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleRequests.PeriodShare;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.io.Cursors;
+import clickledger.core.io.FormatGate;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -25,6 +20,7 @@ import clickledger.server.billing.SealCache;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
@@ -32,9 +28,13 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -92,8 +92,8 @@ public final class RuleRoutes {
             String createdBy,
             @Nullable Instant retractedAt,
             @Nullable String retractedBy,
-@Nullable String retractionReason,
-@Nullable String retractionPublicReason) {
+            @Nullable String retractionReason,
+            @Nullable String retractionPublicReason) {
 
         static RuleInfo of(Rule rule, @Nullable Withdrawn withdrawn) {
             Rule.Outcome outcome = rule.outcome();
@@ -112,8 +112,8 @@ public final class RuleRoutes {
                     rule.created().by(),
                     retracted == null ? null : Instant.ofEpochMilli(retracted.atMs()),
                     retracted == null ? null : retracted.by(),
-rule.retractionReasons().reason(),
-rule.retractionReasons().publicReason());
+                    rule.retractionReasons().reason(),
+                    rule.retractionReasons().publicReason());
         }
     }
 
@@ -122,7 +122,12 @@ rule.retractionReasons().publicReason());
     record RuleCursor(long belowId) {}
 
     /** {@code alreadyVoid} counts the matching clicks that the other figures leave out. */
-    record Preview(long clicks, BigInteger costMicros, long alreadyVoid, List<PreviewedPeriod> periods, @Nullable ExistingRule existingRule) {}
+    record Preview(
+            long clicks,
+            BigInteger costMicros,
+            long alreadyVoid,
+            List<PreviewedPeriod> periods,
+            @Nullable ExistingRule existingRule) {}
 
     /** The caller's rule with the same terms, so that asking for them voids nothing. {@code billedClicks} match it, and are not void. */
     record ExistingRule(long ruleId, long billedClicks) {}
@@ -167,12 +172,16 @@ rule.retractionReasons().publicReason());
                 call.body().length() == 0 ? Rule.Reasons.NONE : RuleTermsReader.reasons(call.json(JsonNode.class));
         boolean hasReasons = !reasons.equals(Rule.Reasons.NONE);
         if (hasReasons && !node.allows(FormatGate.RETRACTION_REASONS)) {
-            throw Problem.conflict("a retraction can't keep a reason until the upgrade is finished; finish it, or give none");
+            throw Problem.conflict(
+                    "a retraction can't keep a reason until the upgrade is finished; finish it, or give none");
         }
         return ask(new RuleRequests.Retract(ruleId, call.caller().name(), hasReasons ? reasons : null))
                 .thenApply(rule -> {
-                    if (hasReasons && !reasons.equals(new Rule.Reasons(rule.retractionReason(), rule.retractionPublicReason()))) {
-                        throw Problem.conflict("rule " + ruleId + " was retracted before, and the reasons can't be changed");
+                    if (hasReasons
+                            && !reasons.equals(
+                                    new Rule.Reasons(rule.retractionReason(), rule.retractionPublicReason()))) {
+                        throw Problem.conflict(
+                                "rule " + ruleId + " was retracted before, and the reasons can't be changed");
                     }
                     return rule;
                 });
@@ -187,14 +196,20 @@ rule.retractionReasons().publicReason());
                         .thenApply(open -> preview(touched.periods(), open.period())))
                 .thenCompose(preview -> repeatedRule(terms, by, Long.MAX_VALUE)
                         .thenApply(same -> same.map(rule -> new Preview(
-                                        0, BigInteger.ZERO, preview.alreadyVoid(), List.of(), new ExistingRule(rule.id(), preview.clicks())))
+                                        0,
+                                        BigInteger.ZERO,
+                                        preview.alreadyVoid(),
+                                        List.of(),
+                                        new ExistingRule(rule.id(), preview.clicks())))
                                 .orElse(preview)));
     }
 
     private CompletableFuture<Optional<Rule>> repeatedRule(RuleTerms terms, String by, long belowId) {
         return node.ask(ShardId.CONTROL, new RuleRequests.ListRules(belowId, RULES_A_PAGE))
                 .thenCompose(page -> {
-                    Optional<Rule> same = page.rules().stream().filter(rule -> rule.isRepeatedBy(terms, by)).findFirst();
+                    Optional<Rule> same = page.rules().stream()
+                            .filter(rule -> rule.isRepeatedBy(terms, by))
+                            .findFirst();
                     return same.isPresent() || page.rules().size() < RULES_A_PAGE
                             ? CompletableFuture.completedFuture(same)
                             : repeatedRule(terms, by, page.rules().getLast().id());
@@ -213,7 +228,8 @@ rule.retractionReasons().publicReason());
                                 share.clicks(),
                                 share.costMicros(),
                                 share.period() < firstUnsealed))
-                        .toList(), null);
+                        .toList(),
+                null);
     }
 
     private CompletableFuture<RuleInfo> create(Call call) {
@@ -253,7 +269,9 @@ rule.retractionReasons().publicReason());
     }
 
     private CompletableFuture<RuleInfo> ask(Request<Rule> request) {
-        return node.ask(ShardId.CONTROL, request).thenCompose(rule -> describe(List.of(rule))).thenApply(List::getFirst);
+        return node.ask(ShardId.CONTROL, request)
+                .thenCompose(rule -> describe(List.of(rule)))
+                .thenApply(List::getFirst);
     }
 
     private CompletableFuture<List<RuleInfo>> describe(List<Rule> rules) {
@@ -265,7 +283,8 @@ rule.retractionReasons().publicReason());
 
     /** By the rules' salts. It is empty if a click shard doesn't answer. */
     private CompletableFuture<Map<String, Withdrawn>> withdrawals(List<Rule> rules) {
-        List<String> salts = rules.stream().map(Rule::salt).filter(Objects::nonNull).toList();
+        List<String> salts =
+                rules.stream().map(Rule::salt).filter(Objects::nonNull).toList();
         if (salts.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }

@@ -1,11 +1,10 @@
 package clickledger.server.fraud;
 
-import clickledger.core.fraud.Rule;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

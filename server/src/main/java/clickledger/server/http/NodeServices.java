@@ -1,9 +1,8 @@
 package clickledger.server.http;
 
-import java.util.function.Predicate;
-import clickledger.core.io.FormatGate;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -13,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -42,7 +42,8 @@ public record NodeServices(
 
     /** The same for one client's read, which then takes turns with its token's others, and stops when the client has gone. */
     public NodeServices forCall(Call call) {
-        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, cutOffFrom, gates, metrics);
+        return new NodeServices(
+                spec, forTests, new CallersShards(shards, call), transport, nodes, cutOffFrom, gates, metrics);
     }
 
     public boolean allows(FormatGate gate) {

@@ -54,7 +54,9 @@ public final class OpenApi {
                         .toList());
         operation.put("parameters", parameters(route));
         if (route.takes() != null) {
-            operation.put("requestBody", object("required", !route.takes().optional(), "content", request(route, route.takes())));
+            operation.put(
+                    "requestBody",
+                    object("required", !route.takes().optional(), "content", request(route, route.takes())));
         }
         operation.put("responses", responses(route));
         return operation;

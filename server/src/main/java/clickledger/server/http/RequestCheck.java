@@ -1,15 +1,15 @@
 package clickledger.server.http;
 
-import tools.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.commons.text.similarity.LevenshteinDistance;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Refuses a request that its route would only partly obey, by what the route declares. A filter that is passed over gives a

@@ -1,7 +1,5 @@
 package clickledger.server.ingest;
 
-import java.util.EnumMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickRules;
@@ -10,7 +8,9 @@ import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the verdicts of one author. */

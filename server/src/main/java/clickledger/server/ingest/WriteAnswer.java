@@ -1,10 +1,10 @@
 package clickledger.server.ingest;
 
-import clickledger.core.model.Verdict;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;

@@ -100,7 +100,8 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     tls,
                     limits,
-                    new NodeServices(spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
+                    new NodeServices(
+                            spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                     moreRoutes);
         } catch (IOException e) {

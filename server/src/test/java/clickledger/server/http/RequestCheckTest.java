@@ -38,11 +38,15 @@ class RequestCheckTest {
                 String method = name.toUpperCase(Locale.ROOT);
                 String path = template.replaceAll("\\{\\w+}", "1");
                 tried.add(method + " " + path);
-                assertThat(client.send(method, path + "?stray=1", new byte[0]).join().detail())
+                assertThat(client.send(method, path + "?stray=1", new byte[0])
+                                .join()
+                                .detail())
                         .as(tried.getLast())
                         .contains("no query parameter 'stray'");
                 if (!List.of("POST /v1/clicks", "POST /v1/verdicts").contains(tried.getLast())) {
-                    assertThat(client.send(method, path, "{\"stray\": 1}".getBytes(UTF_8)).join().detail())
+                    assertThat(client.send(method, path, "{\"stray\": 1}".getBytes(UTF_8))
+                                    .join()
+                                    .detail())
                             .as(tried.getLast())
                             .contains("no field 'stray'");
                 }
@@ -73,16 +77,35 @@ class RequestCheckTest {
     void aReasonThatCannotBeKeptYetIsRefused() {
         cluster.upgraded = false;
 
-        assertThat(client.post("/v1/rules/1/retract", "{\"reason\": \"mistaken\"}").status()).isEqualTo(409);
+        assertThat(client.post("/v1/rules/1/retract", "{\"reason\": \"mistaken\"}")
+                        .status())
+                .isEqualTo(409);
         assertThat(cluster.asked(RuleRequests.Retract.class)).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"advertiserId", "Advertiser ID", "advertizer_id", "account_id", "ad_id", "campaignId", "source",
-        "eventTime", "clicked_at", "timestamp", "cost_micros", "refundAmount", "expires_at", "dry_run", "publicReason"})
+    @ValueSource(
+            strings = {
+                "advertiserId",
+                "Advertiser ID",
+                "advertizer_id",
+                "account_id",
+                "ad_id",
+                "campaignId",
+                "source",
+                "eventTime",
+                "clicked_at",
+                "timestamp",
+                "cost_micros",
+                "refundAmount",
+                "expires_at",
+                "dry_run",
+                "publicReason"
+            })
     void aVerdictWithAFieldThatMayNarrowOrPriceItIsRejectedAlone(String field) {
         Answer answer = client.post(
-                "/v1/verdicts", "[" + voidWith("") + "," + voidWith(",\"" + field + "\": 4") + "," + voidWith("") + "]");
+                "/v1/verdicts",
+                "[" + voidWith("") + "," + voidWith(",\"" + field + "\": 4") + "," + voidWith("") + "]");
 
         assertThat(answer.json().at("/results/1/code").asString()).isEqualTo("invalid");
         assertThat(answer.json().at("/results/1/detail").asString()).contains("no field '" + field + "'");
@@ -102,7 +125,12 @@ class RequestCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"173100000, pending, ''", "173100001, pending, unmatched", "5184000000, pending, unmatched", "5184000001, rejected, too_old"})
+    @CsvSource({
+        "173100000, pending, ''",
+        "173100001, pending, unmatched",
+        "5184000000, pending, unmatched",
+        "5184000001, rejected, too_old"
+    })
     void aVoidThatCanFindNoClickAnyMoreIsToldSo(long ageMs, String status, String code) {
         Answer answer = client.post("/v1/verdicts", voidWith(",\"event_time\":" + (FakeCluster.NOW_MS - ageMs)));
 

@@ -1,7 +1,7 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.ScratchStore;

@@ -1,6 +1,5 @@
 package clickledger.core.clicks.verdicts;
 
-import org.jspecify.annotations.Nullable;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.verdicts.VerdictKey.State;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts on one click id, and the rules that decide what the next one does. It is read and written whole for each
@@ -193,7 +193,9 @@ public final class VerdictHistory {
         return new VoidStates(
                 states,
                 standing.values().stream().mapToLong(Long::longValue).sum(),
-                keys.values().stream().filter(key -> key.mayStillTakeAClick(stampMs)).count());
+                keys.values().stream()
+                        .filter(key -> key.mayStillTakeAClick(stampMs))
+                        .count());
     }
 
     /** As if the verdict were a void: a history doesn't hold actions. */

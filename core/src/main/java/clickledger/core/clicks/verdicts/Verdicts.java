@@ -91,7 +91,9 @@ public final class Verdicts {
 
         /** Whether a retraction that was to be stored only with its void has come before and was not stored, or may have. */
         public boolean hasMissed(Verdict retraction) {
-            return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE) || isNotedAfter(LOST_MISSES, Long.MIN_VALUE);
+            return misses.contains(missName(retraction))
+                    || hasMissedAfter(retraction, Long.MIN_VALUE)
+                    || isNotedAfter(LOST_MISSES, Long.MIN_VALUE);
         }
 
         /** Whether such a miss with the verdict's key was noted with a later stamp. */
