@@ -3,7 +3,7 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -120,7 +120,7 @@ class OutvotedStateTest {
         }
         starts.add(context.node());
         boolean isWrong = wrongStarts > 0 && context.node() == wrong.id();
-        context.attest(new Claim(Derived.LEDGER_RUN, "planted", isWrong ? 1 : 0));
+        context.report(StateDigest.ofPart(Derived.LEDGER_RUN, "planted", isWrong ? 1 : 0));
         Replica replica = real.open(context, checkpoint);
         if (!isWrong || --wrongStarts > 0) {
             return replica;

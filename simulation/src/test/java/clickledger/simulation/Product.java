@@ -11,7 +11,7 @@ import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Salvage;
@@ -88,13 +88,13 @@ final class Product {
             }
 
             @Override
-            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+            public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
                 Replica.Factory real = switch (shard.kind()) {
                     case CLICK -> clicks(0, new ParquetArchive());
                     case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
                     case CONTROL -> ControlReplica.factory(Map.of());
                 };
-                return real.claims(shard, checkpoint);
+                return real.digests(shard, checkpoint);
             }
         };
     }

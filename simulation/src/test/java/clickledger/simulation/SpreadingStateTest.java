@@ -9,7 +9,7 @@ import clickledger.core.explain.Search;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -205,8 +205,8 @@ class SpreadingStateTest {
         world.nodes().forEach(Node::noteWrongState);
         runs.forEach((node, run) -> {
             runs.keySet()
-                    .forEach(wrong -> run.attest(
-                            new Claim(Derived.LEDGER_RUN, "planted on " + wrong, wrong.equals(node) ? 1 : 0)));
+                    .forEach(wrong -> run.report(
+                            StateDigest.ofPart(Derived.LEDGER_RUN, "planted on " + wrong, wrong.equals(node) ? 1 : 0)));
         });
         // All three save at its entry, and so compare at the same moment.
         var _ = world.outside().callLeader(ShardId.ledger(0), new SaveCheckpoint(), 1000);

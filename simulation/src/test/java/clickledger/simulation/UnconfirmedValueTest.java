@@ -21,7 +21,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +47,6 @@ class UnconfirmedValueTest {
     private Checkpoint stale;
 
     @Test
-    @KnownIssue(failsWith = "the entries that were read before the mend")
     void anEntryThatIsShownWhileTheFollowersLagStays() {
         start(real -> WrongValue.LEDGER_ENTRY.in(real, trigger), this::withLatePublishes);
         holdFollowersBack();

@@ -18,7 +18,6 @@ import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -242,7 +241,4 @@ class ScriptedCluster implements ReplicaContext, Shards {
 
     @Override
     public void mended(Derived kind, String detail) {}
-
-    @Override
-    public void attest(Claim claim) {}
 }

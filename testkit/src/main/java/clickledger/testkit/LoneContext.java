@@ -5,7 +5,6 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -99,7 +98,4 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     public List<Derived> mends() {
         return mends;
     }
-
-    @Override
-    public void attest(Claim claim) {}
 }

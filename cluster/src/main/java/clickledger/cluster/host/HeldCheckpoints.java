@@ -1,6 +1,6 @@
 package clickledger.cluster.host;
 
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -28,7 +28,7 @@ final class HeldCheckpoints {
     /** A longer time between two looks was a pause of this node, in which it could ask nobody. */
     private static final long LONGEST_STEP_MS = 10_000;
 
-    private record Held(StoredCheckpoint checkpoint, List<Claim> claims, long sinceMs, long sinceInCompanyMs) {}
+    private record Held(StoredCheckpoint checkpoint, List<StateDigest> digests, long sinceMs, long sinceInCompanyMs) {}
 
     private final ReplicaRun run;
     private final HostServices services;
@@ -53,15 +53,15 @@ final class HeldCheckpoints {
     }
 
     /** It waits for no other replica, but for the disk if a checkpoint is due, and fails if that can't be stored. */
-    CompletableFuture<Done> add(StoredCheckpoint checkpoint, List<Claim> claims) {
+    CompletableFuture<Done> add(StoredCheckpoint checkpoint, List<StateDigest> digests) {
         if (held.size() == MAX_HELD) {
             // The oldest tells how long the wait has lasted.
-            run.witness.withdrawState(held.remove(1).claims());
+            run.detector.passOver(held.remove(1).digests());
         }
-        held.add(new Held(checkpoint, claims, services.nowMs(), inCompanyMs));
+        held.add(new Held(checkpoint, digests, services.nowMs(), inCompanyMs));
         holdFiles();
-        run.witness.attest(claims);
-        run.witness.hurry();
+        run.detector.report(digests);
+        run.detector.hurry();
         storing = storing.exceptionally(_ -> Done.DONE).thenCompose(_ -> storeNewestDue());
         return storing;
     }
@@ -69,7 +69,7 @@ final class HeldCheckpoints {
     /** Somebody waits for a checkpoint at this index or a later one. */
     void want(long index) {
         wantedIndex = index;
-        run.witness.hurry();
+        run.detector.hurry();
     }
 
     /** Whether a checkpoint can wait for the others no longer. */
@@ -80,7 +80,7 @@ final class HeldCheckpoints {
     /** Call it every few seconds. */
     void storeIfDue() {
         long nowMs = services.nowMs();
-        inCompanyMs += run.witness.majorityServes() ? Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
+        inCompanyMs += run.detector.quorumServes() ? Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
         lookedMs = nowMs;
         if (storing.isDone()) {
             storing = storeNewestDue();
@@ -96,12 +96,12 @@ final class HeldCheckpoints {
     }
 
     private CompletableFuture<Done> storeNewestDue() {
-        if (run.ending.isDone() || run.witness.awaitsReplay()) {
+        if (run.ending.isDone() || run.detector.awaitsReplay()) {
             return Steps.done();
         }
         return held.reversed().stream()
                 .filter(each -> isOverdue(each) || isMadeTwice(each))
-                .filter(each -> !run.witness.hasRevoked(each.claims()))
+                .filter(each -> !run.detector.hasRevoked(each.digests()))
                 .findFirst()
                 .map(this::storeOrReplay)
                 .orElseGet(Steps::done);
@@ -111,13 +111,12 @@ final class HeldCheckpoints {
         if (isMadeTwice(due)) {
             return store(due).thenCompose(_ -> storeNewestDue());
         }
-        run.witness.replayAlone();
+        run.detector.replayAlone();
         return Steps.done();
     }
 
     private boolean isMadeTwice(Held one) {
-        return run.witness.vouchesFor(one.claims())
-                || run.witness.hasReplayedAlone(one.checkpoint().index());
+        return run.detector.isMadeTwice(one.checkpoint().index(), one.digests());
     }
 
     private boolean isOverdue(Held one) {
@@ -129,10 +128,10 @@ final class HeldCheckpoints {
 
     private CompletableFuture<Done> store(Held due) {
         long index = due.checkpoint().index();
-        run.witness.stored(due.claims());
+        run.detector.stored(due.digests());
         return inFolder(() -> run.folder.writeCheckpoint(due.checkpoint())).thenCompose(_ -> {
             while (!held.isEmpty() && held.getFirst().checkpoint().index() < index) {
-                run.witness.withdrawState(held.removeFirst().claims());
+                run.detector.passOver(held.removeFirst().digests());
             }
             held.remove(due);
             wantedIndex = index >= wantedIndex ? -1 : wantedIndex;

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.compare.Replays;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
 import clickledger.cluster.group.RaftNetwork;
@@ -28,7 +29,7 @@ record HostServices(
         Incidents incidents,
         MendHistory mends,
         Pacer catchUpPace,
-        Map<ShardId, Disputes> disputes) {
+        Map<ShardId, Replays> replays) {
     HostServices(
             NodeConfig config,
             Placement placement,
@@ -61,8 +62,11 @@ record HostServices(
     }
 
     /** On the node's loop. */
-    Disputes disputesOf(ShardId shard) {
-        return disputes.computeIfAbsent(shard, _ -> new Disputes(this, shard));
+    Replays replaysOf(ShardId shard) {
+        return replays.computeIfAbsent(shard, _ -> new Replays(shard, (kind, detail) -> {
+            incidents.replicaFailed();
+            mends.add(shard, kind, detail);
+        }));
     }
 
     int self() {

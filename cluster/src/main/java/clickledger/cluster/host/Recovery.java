@@ -345,7 +345,7 @@ final class Recovery {
 
         private boolean decodes(StoredCheckpoint offered) {
             try {
-                factory.claims(shard, offered.checkpoint());
+                factory.digests(shard, offered.checkpoint());
                 return true;
             } catch (RuntimeException _) {
                 return false;

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.compare.ReadDigests;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
@@ -229,7 +230,7 @@ final class ReplicaKeeper {
             case Membership.Apply apply ->
                 Steps.done().thenComposeAsync(_ -> current.lineage.judge(apply, current.membership), loop);
             case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
-            case Witness.ReadClaims read -> Steps.done().thenApplyAsync(_ -> running.witness.answer(read), loop);
+            case ReadDigests read -> Steps.done().thenApplyAsync(_ -> running.detector.answer(read), loop);
             default -> running.handle(request);
         };
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.compare.DivergenceDetector;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
 import clickledger.cluster.machine.Disk;
@@ -8,7 +9,7 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -41,8 +42,7 @@ final class ReplicaRun implements StateMachine {
     final ReplicaLoop loop;
     final RaftMember member;
     final Applier applier;
-    final Witness witness;
-    final Seconding seconding;
+    final DivergenceDetector detector;
     final HeldCheckpoints checkpoints;
     final boolean replaysAfterDispute;
     final Recovery.Start recovered;
@@ -81,13 +81,12 @@ final class ReplicaRun implements StateMachine {
         applier = new Applier(
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
         lacksRoom = services.space().isLow();
-        replaysAfterDispute = services.disputesOf(shard).hasReplayedLately();
-        witness = new Witness(this, services);
-        seconding = new Seconding(this, services);
+        replaysAfterDispute = services.replaysOf(shard).hasReplayedLately(services.nowMs());
+        detector = ComparedRun.detectorOf(this, services);
         HeldFiles held = new HeldFiles(files, folder);
         checkpoints = new HeldCheckpoints(this, services, held);
         checksummedFiles = new ChecksummedFiles(
-                files, held, (name, checksum) -> services.loop().execute(() -> witness.wrote(name, checksum)));
+                files, held, (name, checksum) -> services.loop().execute(() -> detector.wrote(name, checksum)));
     }
 
     static Refusal catchingUp(ShardId shard, int node) {
@@ -98,15 +97,15 @@ final class ReplicaRun implements StateMachine {
     void start(Replica.Factory factory) {
         StoredCheckpoint start = folder.checkpoint();
         member.attach(this);
-        witness.compareRegularly();
+        detector.start();
         RunContext context = new RunContext(this, services, new FetchPace(), factory);
         loop.execute(() -> {
             try {
                 if (start != null) {
-                    List<Claim> claims = factory.claims(shard, start.checkpoint());
+                    List<StateDigest> digests = factory.digests(shard, start.checkpoint());
                     services.loop().execute(() -> {
-                        witness.stored(claims);
-                        witness.attest(claims);
+                        detector.stored(digests);
+                        detector.report(digests);
                     });
                 }
                 replica = factory.open(context, start == null ? null : start.checkpoint());

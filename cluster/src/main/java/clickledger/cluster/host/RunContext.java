@@ -6,7 +6,7 @@ import clickledger.core.io.FormatException;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -93,18 +93,18 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
                 .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
                 .thenCompose(base -> run.loop
                         .blocking(() -> readBack(checkpoint))
-                        .thenCompose(claims -> hold(new StoredCheckpoint(base, checkpoint.state(), files), claims)));
+                        .thenCompose(digests -> hold(new StoredCheckpoint(base, checkpoint.state(), files), digests)));
     }
 
-    private CompletableFuture<Done> hold(StoredCheckpoint checkpoint, List<Claim> claims) {
+    private CompletableFuture<Done> hold(StoredCheckpoint checkpoint, List<StateDigest> digests) {
         return run.loop.adopt(
-                Steps.done().thenComposeAsync(_ -> run.checkpoints.add(checkpoint, claims), services.loop()));
+                Steps.done().thenComposeAsync(_ -> run.checkpoints.add(checkpoint, digests), services.loop()));
     }
 
     /** The log is trimmed behind a checkpoint, so one that couldn't be opened must not replace the last. */
-    private List<Claim> readBack(Checkpoint checkpoint) {
+    private List<StateDigest> readBack(Checkpoint checkpoint) {
         try {
-            return factory.claims(run.shard, checkpoint);
+            return factory.digests(run.shard, checkpoint);
         } catch (FormatException e) {
             mended(
                     Derived.CHECKPOINT,
@@ -114,18 +114,13 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
     }
 
     @Override
-    public void attest(Claim claim) {
-        services.loop().execute(() -> run.witness.attest(List.of(claim)));
+    public void report(StateDigest digest) {
+        services.loop().execute(() -> run.detector.report(List.of(digest)));
     }
 
     @Override
-    public void note(Claim claim) {
-        services.loop().execute(() -> run.seconding.note(claim));
-    }
-
-    @Override
-    public CompletableFuture<Done> seconded(List<Claim> claims) {
-        return run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.seconding.await(claims), services.loop()));
+    public CompletableFuture<Done> verified(long index) {
+        return run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.detector.verified(index), services.loop()));
     }
 
     @Override

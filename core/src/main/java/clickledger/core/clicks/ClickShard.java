@@ -19,7 +19,7 @@ import clickledger.core.mending.DecisionChecks;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
@@ -59,8 +59,8 @@ public final class ClickShard implements Replica {
         }
 
         @Override
-        public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
-            return ClickClaims.of(this, checkpoint);
+        public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
+            return ClickDigests.of(this, checkpoint);
         }
 
         @Override

@@ -47,7 +47,7 @@ final class ClickState {
                 ids,
                 verdicts,
                 archive.digests(),
-                outbox::note,
+                closed -> outbox.note(appliedIndex, closed),
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);

@@ -6,7 +6,7 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ControlContext.Entry;
@@ -99,11 +99,11 @@ public final class ControlReplica implements Replica {
 
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.
             @Override
-            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+            public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
                 SortedMap<String, byte[]> states = new TreeMap<>(load(checkpoint));
                 // One that is translated from 0.2.0 has other bytes than a replay gives. The next is compared.
                 boolean isTranslated = !Arrays.equals(checkpoint.state(), encode(states));
-                return isTranslated ? List.of() : List.of(Claim.ofState(checkpoint, load(checkpoint)));
+                return isTranslated ? List.of() : List.of(StateDigest.ofState(checkpoint, load(checkpoint)));
             }
         };
     }

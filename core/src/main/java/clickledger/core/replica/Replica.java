@@ -25,12 +25,12 @@ public interface Replica {
         }
 
         /**
-         * Reads a checkpoint back, on any thread, and gives what to {@link ReplicaContext#attest} of it. The host asks before it
+         * Reads a checkpoint back, on any thread, and gives what to {@link ReplicaContext#report} of it. The host asks before it
          * stores one or starts from one.
          *
          * @throws clickledger.core.io.FormatException if the checkpoint can't be decoded, or contradicts itself
          */
-        default List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+        default List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
             return List.of();
         }
 

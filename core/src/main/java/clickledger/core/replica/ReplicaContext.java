@@ -64,17 +64,14 @@ public interface ReplicaContext extends Mends {
      */
     CompletableFuture<Done> save(Checkpoint checkpoint);
 
-    /** Has the claim compared with the other replicas' within seconds. If they contradict it, this replica's state is made again. */
-    void attest(Claim claim);
-
-    /** Keeps a claim on something that the leader shows or sends, for a while, so that it can be {@link #seconded}. */
-    default void note(Claim claim) {}
+    /** Has the digest compared with the other replicas' within seconds. If they contradict it, this replica's state is made again. */
+    default void report(StateDigest digest) {}
 
     /**
-     * Completes once another replica has {@link #note noted} the same of each. It waits for none if no other serves, and only a
-     * few seconds for one that lags. A claim that is contradicted is {@link #attest attested}, and waits for the replays that follow.
+     * Completes once the {@link StateDigest.Output outputs} that were reported up to this log index may be shown or sent. That takes
+     * a {@link Quorum}, or else the word of every replica that serves and can still make them.
      */
-    default CompletableFuture<Done> seconded(List<Claim> claims) {
+    default CompletableFuture<Done> verified(long index) {
         return CompletableFuture.completedFuture(Done.DONE);
     }
 

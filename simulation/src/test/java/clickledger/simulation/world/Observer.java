@@ -5,7 +5,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -46,8 +46,8 @@ final class Observer implements Replica {
             }
 
             @Override
-            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
-                return real.claims(shard, checkpoint);
+            public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
+                return real.digests(shard, checkpoint);
             }
 
             @Override

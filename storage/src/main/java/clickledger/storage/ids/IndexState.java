@@ -8,7 +8,7 @@ import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,19 +45,19 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
                         .toList());
     }
 
-    /** Each replica mends its locators when it gets to it, so a mended one is no claim. */
-    static List<Claim> claims(byte[] state) {
+    /** Each replica mends its locators when it gets to it, so a mended one is not compared. */
+    static List<StateDigest> digests(byte[] state) {
         Stored stored = Stored.parse(state);
         List<StoredSegment> unmended = stored.lines().stream()
                 .filter(line -> Formats.mendsOf(line.locator().name()) == 0)
                 .toList();
         long open = stored.borders().firstKept() + stored.lines().size();
         return Stream.concat(
-                        Claim.ofNewest(
+                        StateDigest.ofNewest(
                                 Derived.ID_INDEX,
                                 unmended,
                                 line -> line.locator().name()),
-                        Stream.of(Claim.of(
+                        Stream.of(StateDigest.ofPart(
                                 Derived.ID_INDEX, "the first position of segment " + open, stored.nextPosition())))
                 .toList();
     }

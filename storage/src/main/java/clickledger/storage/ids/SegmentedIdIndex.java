@@ -16,7 +16,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -86,8 +86,8 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
-        public List<Claim> claims(byte[] state) {
-            return IndexState.claims(state);
+        public List<StateDigest> digests(byte[] state) {
+            return IndexState.digests(state);
         }
 
         @Override

@@ -8,7 +8,7 @@ import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
@@ -47,11 +47,11 @@ public final class RunVerdictStore implements VerdictStore {
         }
 
         @Override
-        public List<Claim> claims(byte[] state) {
+        public List<StateDigest> digests(byte[] state) {
             List<RunInfo> written = Wire.unpack(state, State.class).runs().stream()
                     .filter(run -> !run.isRebuilt())
                     .toList();
-            return Claim.ofNewest(
+            return StateDigest.ofNewest(
                             Derived.VERDICT_RUN, written, run -> run.file().name())
                     .toList();
         }

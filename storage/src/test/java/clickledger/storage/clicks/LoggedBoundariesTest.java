@@ -13,7 +13,7 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
@@ -94,9 +94,9 @@ class LoggedBoundariesTest {
         assertThat(comparedRuns(migrated)).isNotEmpty();
     }
 
-    private static List<Claim> comparedRuns(LoneShard shard) {
-        return shard.claims().stream()
-                .filter(claim -> claim.kind() == Derived.VERDICT_RUN)
+    private static List<StateDigest> comparedRuns(LoneShard shard) {
+        return shard.digests().stream()
+                .filter(digest -> digest.kind() == Derived.VERDICT_RUN)
                 .toList();
     }
 

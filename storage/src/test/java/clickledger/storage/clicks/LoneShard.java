@@ -21,7 +21,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -125,8 +125,8 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return factory.restore(spec(), files, checkpoint, gone);
     }
 
-    List<Claim> claims() {
-        return factory.claims(shard(), checkpoint);
+    List<StateDigest> digests() {
+        return factory.digests(shard(), checkpoint);
     }
 
     /** What it would store again if its whole log were replaced. */

@@ -13,7 +13,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -202,7 +202,7 @@ class RunVerdictStoreTest {
         restart();
 
         assertThat(store.get("c0")).containsExactly(1);
-        assertThat(RunVerdictStore.FACTORY.claims(state)).map(Claim::name).containsExactly("histories-4-4.run");
+        assertThat(RunVerdictStore.FACTORY.digests(state)).map(StateDigest::name).containsExactly("histories-4-4.run");
     }
 
     @Test

@@ -6,7 +6,6 @@ import clickledger.core.io.FormatVersion;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -182,9 +181,6 @@ final class OfflineReplica implements ReplicaContext, Loop, Shards {
     public void mended(Derived state, String what) {
         throw new IllegalStateException(shard + " found that " + what);
     }
-
-    @Override
-    public void attest(Claim claim) {}
 
     @Override
     public boolean diskLow() {

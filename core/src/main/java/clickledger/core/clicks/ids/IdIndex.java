@@ -7,7 +7,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -34,7 +34,7 @@ public interface IdIndex extends AutoCloseable {
         IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
 
         /** What sound replicas have alike in an {@link IdCheckpoint#state}. */
-        List<Claim> claims(byte[] state);
+        List<StateDigest> digests(byte[] state);
 
         /** The files that such a state needs. */
         List<FileRef> files(byte[] state);

@@ -107,7 +107,7 @@ final class BatchSender {
         }
         List<DeltaBatch> delivery =
                 withStandIns(batches).stream().map(DeltaBatch::withCheck).toList();
-        context.loop().orStop(closed.seconded(batches).thenRun(() -> send(delivery)));
+        context.loop().orStop(closed.verified(batches).thenRun(() -> send(delivery)));
     }
 
     private void send(List<DeltaBatch> batches) {

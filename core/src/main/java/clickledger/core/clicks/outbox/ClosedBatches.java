@@ -1,17 +1,16 @@
 package clickledger.core.clicks.outbox;
 
 import clickledger.core.ledger.DeltaBatch;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** What each replica notes of a batch as it closes, so that the leader delivers only what a second replica has made too. */
+/** What each replica notes of a batch as it closes, so that the leader delivers only what other replicas have made too. */
 public final class ClosedBatches {
     /** Half an hour of ticks. */
     private static final int REMEMBERED = 4096;
@@ -19,7 +18,7 @@ public final class ClosedBatches {
     /** {@code changes} is a digest of the batch's changes before they are summed, which followers seldom do. */
     public record Closed(long number, long throughMs, long endPosition, long changes) {}
 
-    private record Noted(Closed batch, Claim claim) {}
+    private record Noted(Closed batch, long index) {}
 
     private final ReplicaContext context;
     private final NavigableMap<Long, Noted> byNumber = new TreeMap<>();
@@ -28,18 +27,17 @@ public final class ClosedBatches {
         this.context = context;
     }
 
-    void note(Closed batch) {
-        Claim claim = Claim.of(Derived.BATCH, "batch " + batch.number(), batch);
-        context.note(claim);
-        byNumber.put(batch.number(), new Noted(batch, claim));
+    void note(long index, Closed batch) {
+        context.report(StateDigest.ofOutput(index, Derived.BATCH, "batch " + batch.number(), batch));
+        byNumber.put(batch.number(), new Noted(batch, index));
         if (byNumber.size() > REMEMBERED) {
             byNumber.pollFirstEntry();
         }
     }
 
     /** Fails if a batch has changed since it closed. Those that came with the checkpoint pass as they are. */
-    CompletableFuture<Done> seconded(List<DeltaBatch> batches) {
-        List<Claim> claims = new ArrayList<>();
+    CompletableFuture<Done> verified(List<DeltaBatch> batches) {
+        long index = -1;
         for (DeltaBatch batch : batches) {
             Noted noted = byNumber.get(batch.number());
             if (noted == null) {
@@ -49,8 +47,8 @@ public final class ClosedBatches {
                 return CompletableFuture.failedFuture(
                         new IllegalStateException("batch " + batch.number() + " has changed since it closed"));
             }
-            claims.add(noted.claim());
+            index = Math.max(index, noted.index());
         }
-        return context.seconded(claims);
+        return context.verified(index);
     }
 }

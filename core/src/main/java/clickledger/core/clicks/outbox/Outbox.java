@@ -57,9 +57,9 @@ public final class Outbox {
         }
     }
 
-    /** Is told of every batch as it closes, before any {@link #add} of it. */
-    public void note(ClosedBatches.Closed batch) {
-        closed.note(batch);
+    /** Is told of every batch as the entry at this index closes it, before any {@link #add} of it. */
+    public void note(long index, ClosedBatches.Closed batch) {
+        closed.note(index, batch);
     }
 
     /** Takes a closed batch: one part for each ledger shard. Batches that are {@link #loggedAsDelivered} may be left out. */

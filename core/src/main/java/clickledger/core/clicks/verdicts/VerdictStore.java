@@ -4,7 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ public interface VerdictStore {
         VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs);
 
         /** What sound replicas have alike in such a state. */
-        List<Claim> claims(byte[] state);
+        List<StateDigest> digests(byte[] state);
 
         /** The files that such a state needs. */
         List<FileRef> files(byte[] state);
@@ -81,7 +81,7 @@ public interface VerdictStore {
      */
     void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs);
 
-    /** Keeps what is put up to the next freeze out of the {@link Factory#claims claims}, and all that it is merged into. */
+    /** Keeps what is put up to the next freeze out of the {@link Factory#digests digests}, and all that it is merged into. */
     void leaveUncompared();
 
     /** Whether any void may be waiting at this stamp. If not, no click need ask {@link #mayBeWaiting}. */

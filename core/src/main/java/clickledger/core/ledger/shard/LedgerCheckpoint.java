@@ -8,7 +8,7 @@ import clickledger.core.ledger.publish.Chain;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import java.util.List;
 import java.util.Objects;
@@ -27,19 +27,19 @@ record LedgerCheckpoint(
         return Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
     }
 
-    /** Replicas merge runs and write statements at their own pace, so each of those is a claim of its own. */
-    static List<Claim> claims(Checkpoint checkpoint) {
+    /** Replicas merge runs and write statements at their own pace, so each of those has a digest of its own. */
+    static List<StateDigest> digests(Checkpoint checkpoint) {
         LedgerCheckpoint state = Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
         if (!state.files().equals(checkpoint.files())) {
             throw new FormatException("its state names other files than it lists");
         }
         return Stream.of(
-                        Stream.of(Claim.ofState(checkpoint, List.of(state.positions, state.chains))),
-                        Claim.ofNewest(
+                        Stream.of(StateDigest.ofState(checkpoint, List.of(state.positions, state.chains))),
+                        StateDigest.ofNewest(
                                 Derived.LEDGER_RUN,
                                 state.runs,
                                 run -> run.file().name()),
-                        Claim.ofNewest(
+                        StateDigest.ofNewest(
                                 Derived.STATEMENT,
                                 state.statements,
                                 saved -> saved.file() == null
@@ -48,7 +48,7 @@ record LedgerCheckpoint(
                                                         saved.chain().period())
                                                 + (saved.edition() == 0 ? "" : ", edition " + saved.edition())
                                         : saved.file().name()))
-                .flatMap(claims -> claims)
+                .flatMap(digests -> digests)
                 .toList();
     }
 

@@ -13,7 +13,7 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Query;
@@ -44,9 +44,6 @@ public final class LedgerReplica implements Replica {
     private Positions.Saved checkpointed;
     private int commandsSinceCheckpoint;
 
-    /** Since the last publish. If it alone has, it takes no later batch either, and makes no claim that the others make. */
-    private boolean hasSkippedBatch;
-
     private LedgerReplica(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
         this.context = context;
         this.limits = limits;
@@ -70,8 +67,8 @@ public final class LedgerReplica implements Replica {
             }
 
             @Override
-            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
-                return LedgerCheckpoint.claims(checkpoint);
+            public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
+                return LedgerCheckpoint.digests(checkpoint);
             }
         };
     }
@@ -86,7 +83,7 @@ public final class LedgerReplica implements Replica {
         commandsSinceCheckpoint++;
         switch (Wire.decode(entry, LedgerCommand.class)) {
             case Gather gather -> {
-                hasSkippedBatch |= !positions.apply(gather);
+                positions.apply(gather);
                 if (gather.publish()) {
                     publish(index);
                     checkpointIfDue(index);
@@ -134,10 +131,6 @@ public final class LedgerReplica implements Replica {
             writer.moveWatermark(index, positions.watermarkMs());
         } else {
             writer.publish(index, drafts);
-        }
-        if (hasSkippedBatch) {
-            hasSkippedBatch = false;
-            writer.attestView();
         }
     }
 

@@ -8,9 +8,8 @@ import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
-import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ final class LedgerWriter {
 
     private Map<Integer, Chain> chains = new TreeMap<>();
 
-    private List<Claim> claimsOfView = List.of();
+    private long viewIndex = -1;
     private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
@@ -63,8 +62,6 @@ final class LedgerWriter {
         statements = new Statements(context, store, runSet, limits);
         state.chains().forEach(chain -> chains.put(chain.period(), chain));
         state.statements().forEach(statements::restore);
-
-        attestChains(state.positions().publishes());
         runSet.startMerges();
     }
 
@@ -97,12 +94,11 @@ final class LedgerWriter {
         publishing.add(() -> runSet.read(context.loop()::background, view -> publish(together, view.runs()))
                 .thenAccept(made -> {
                     chains = new TreeMap<>(made.chains());
-                    noteView(
+                    reportView(
                             index,
                             !together.getLast().adjustments().isEmpty(),
                             together.getLast().watermarkMs());
                     runSet.add(made.runs(), together.getLast().watermarkMs());
-                    attestChains(together.getLast().number());
                 }));
     }
 
@@ -119,39 +115,29 @@ final class LedgerWriter {
         return new Published(runs.subList(earlier.size(), runs.size()), heads);
     }
 
-    /** A head covers all of its period's entries so far, so a wrong one shows in every later comparison. */
-    private void attestChains(long publish) {
-        chains.values()
-                .forEach(chain -> context.attest(Claim.of(
-                        Derived.LEDGER_RUN,
-                        "the chain of " + BillingCalendar.name(chain.period()) + " after publish " + publish,
-                        chain)));
-    }
-
     void moveWatermark(long index, long watermarkMs) {
         publishing.run(() -> {
-            noteView(index, false, watermarkMs);
+            reportView(index, false, watermarkMs);
             runSet.show(watermarkMs);
         });
     }
 
-    /** The name follows from the log alone, or a wrong replica would name its view otherwise and never be contradicted. */
-    private void noteView(long index, boolean corrected, long watermarkMs) {
-        claimsOfView = List.of(Claim.of(
+    /**
+     * A chain's head covers all of its period's entries so far, so a wrong one shows in every later view. The name follows from the
+     * log alone, or a wrong replica would name its view otherwise and never be contradicted.
+     */
+    private void reportView(long index, boolean corrected, long watermarkMs) {
+        viewIndex = index;
+        context.report(StateDigest.ofOutput(
+                index,
                 Derived.LEDGER_RUN,
                 (corrected ? "the corrected view" : "the view") + " at entry " + index,
                 List.of(watermarkMs, List.copyOf(chains.values()))));
-        claimsOfView.forEach(context::note);
     }
 
-    /** Has the view of all that is applied compared, which a follower's otherwise is not. */
-    void attestView() {
-        publishing.run(() -> claimsOfView.forEach(context::attest));
-    }
-
-    /** What another replica must have made before the run set's present view is shown. */
-    List<Claim> claimsOfView() {
-        return claimsOfView;
+    /** The log index that must be verified before the run set's present view is shown. */
+    long viewIndex() {
+        return viewIndex;
     }
 
     void close(int period, int edition) {

@@ -69,21 +69,19 @@ final class Positions {
         return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments), reopenings);
     }
 
-    /** Takes an entry's batches, and says whether it took all. The last such entry before a publish says how that enters verdicts. */
-    boolean apply(LedgerCommand.Gather gather) {
+    /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
+    void apply(LedgerCommand.Gather gather) {
         netsVerdicts = !gather.splitsVerdicts();
-        boolean tookAll = true;
         for (LedgerCommand.SourcedBatch sourced : gather.batches()) {
-            tookAll &= apply(sourced.source(), sourced.batch());
+            apply(sourced.source(), sourced.batch());
         }
-        return tookAll;
     }
 
     /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. The source sends a spoilt one again. */
-    private boolean apply(int source, DeltaBatch batch) {
+    private void apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
         if (batch.failsItsCheck() || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
-            return false;
+            return;
         }
         sources.set(source, after(position, batch));
         if (batch.rows().length > 0) {
@@ -96,7 +94,6 @@ final class Positions {
         }
         pendingBytes += batch.bytes();
         appliedBytes += batch.bytes();
-        return true;
     }
 
     /** An old number with a new time shows that the source has lost batches, and gives their numbers again. */

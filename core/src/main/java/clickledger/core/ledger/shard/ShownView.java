@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one term's leader shows to readers: its newest view that a second replica has made too. So one replica's wrong entry or
+ * What one term's leader shows to readers: its newest view that other replicas have made too. So one replica's wrong entry or
  * watermark is never read. Used on the loop.
  */
 final class ShownView {
@@ -74,7 +74,7 @@ final class ShownView {
         next = new CompletableFuture<>();
         RunSet.Lease candidate = writer.runSet().lease();
         candidate.hold();
-        context.loop().orStop(context.seconded(writer.claimsOfView()).thenRun(() -> {
+        context.loop().orStop(context.verified(writer.viewIndex()).thenRun(() -> {
             asking = false;
             if (ended) {
                 candidate.release();

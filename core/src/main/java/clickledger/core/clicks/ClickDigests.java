@@ -4,7 +4,7 @@ import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** What sound replicas of a click shard have alike in their checkpoints. Undelivered batches and the sketch of hot ads are not among it. */
-final class ClickClaims {
-    private ClickClaims() {}
+final class ClickDigests {
+    private ClickDigests() {}
 
-    static List<Claim> of(ClickShard.Builder parts, Checkpoint checkpoint) {
+    static List<StateDigest> of(ClickShard.Builder parts, Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         Set<FileRef> listed = new HashSet<>(checkpoint.files());
         Stream<List<FileRef>> needed = Stream.of(
@@ -50,18 +50,18 @@ final class ClickClaims {
                             List.of(rule.clicks(), rule.costMicros().longValue())));
         }
         return Stream.of(
-                        Stream.of(Claim.ofState(checkpoint, totals)),
-                        Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().claims(state).stream()),
-                        Stream.ofNullable(saved.verdicts()).flatMap(state -> parts.verdicts().claims(state).stream()),
-                        Claim.ofNewest(
+                        Stream.of(StateDigest.ofState(checkpoint, totals)),
+                        Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().digests(state).stream()),
+                        Stream.ofNullable(saved.verdicts()).flatMap(state -> parts.verdicts().digests(state).stream()),
+                        StateDigest.ofNewest(
                                 Derived.MANIFEST,
                                 saved.archive().days(),
                                 day -> day.part().name()),
-                        Claim.ofNewest(
+                        StateDigest.ofNewest(
                                 Derived.MANIFEST,
                                 saved.archive().listed(),
                                 segment -> "the listing of segment " + segment.number()))
-                .flatMap(claims -> claims)
+                .flatMap(digests -> digests)
                 .toList();
     }
 }

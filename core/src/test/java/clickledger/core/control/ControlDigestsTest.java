@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Claim;
+import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
-class ControlClaimsTest {
+class ControlDigestsTest {
     private static final CBORMapper CBOR = new CBORMapper();
 
     /** A replica that replays the same entries saves the same state in other bytes, and would be outvoted. */
@@ -22,11 +22,11 @@ class ControlClaimsTest {
         Checkpoint translated = new Checkpoint(7, Migration.checkpointState(ShardId.CONTROL, old), List.of());
         Checkpoint savedAgain = new Checkpoint(7, ControlReplica.edit(translated, _ -> {}), List.of());
 
-        assertThat(claims(translated)).isEmpty();
-        assertThat(claims(savedAgain)).extracting(Claim::name).containsExactly("the state after entry 7");
+        assertThat(digests(translated)).isEmpty();
+        assertThat(digests(savedAgain)).extracting(StateDigest::name).containsExactly("the state after entry 7");
     }
 
-    private static List<Claim> claims(Checkpoint checkpoint) {
-        return ControlReplica.factory(Map.of()).claims(ShardId.CONTROL, checkpoint);
+    private static List<StateDigest> digests(Checkpoint checkpoint) {
+        return ControlReplica.factory(Map.of()).digests(ShardId.CONTROL, checkpoint);
     }
 }

@@ -1,0 +1,81 @@
+package clickledger.cluster.compare;
+
+import clickledger.core.replica.Mends;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.StateDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a replica remembers from run to run of why it replayed its log. It runs on the node's loop. */
+public final class Replays {
+    private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
+
+    /** What is disputed again so soon after a replay has a cause that replays don't remove. */
+    private static final long BETWEEN_REPLAYS_MS = 3_600_000;
+
+    private final ShardId shard;
+    private final Mends mends;
+    private long nextReplayMs = Long.MIN_VALUE;
+
+    /** By name, its digests that no quorum decided on, until the replay shows whether they were wrong. */
+    private Map<String, StateDigest> doubted = Map.of();
+
+    private String whoDiffers = "";
+
+    /** The last entry that it had applied when it last replayed for lack of a second replica. */
+    private long remadeThrough = -1;
+
+    public Replays(ShardId shard, Mends mends) {
+        this.shard = shard;
+        this.mends = mends;
+    }
+
+    public boolean hasReplayedLately(long nowMs) {
+        return nowMs < nextReplayMs;
+    }
+
+    /** Unless it was outvoted, it may be the one that is right. */
+    void afterDispute(List<StateDigest> digests, boolean outvoted, long nowMs) {
+        nextReplayMs = nowMs + BETWEEN_REPLAYS_MS;
+        StateDigest first = digests.getFirst();
+        if (outvoted) {
+            tellWrong(first, "a majority's");
+        } else {
+            LOG.warn("{} replays its log, since {} differs from another replica's", shard, first.name());
+            doubt(digests, "another replica's");
+        }
+    }
+
+    /** No other replica makes the same, so it does that itself. */
+    void alone(List<StateDigest> digests, long appliedIndex) {
+        LOG.warn("{} replays its log, since a checkpoint is needed that no other replica can confirm", shard);
+        remadeThrough = appliedIndex;
+        doubt(digests, "what it made of the same log again");
+    }
+
+    boolean hasRemade(long index) {
+        return index <= remadeThrough;
+    }
+
+    void made(StateDigest digest) {
+        StateDigest before = doubted.get(digest.name());
+        if (before != null && before.value() != digest.value()) {
+            tellWrong(before, whoDiffers);
+        }
+    }
+
+    private void doubt(List<StateDigest> digests, String whose) {
+        doubted = digests.stream().collect(Collectors.toMap(StateDigest::name, digest -> digest));
+        whoDiffers = whose;
+    }
+
+    private void tellWrong(StateDigest digest, String whose) {
+        doubted = Map.of();
+        String what = digest.name() + " differs from " + whose + ", so it replayed its log";
+        LOG.error("{}: {}", shard, what);
+        mends.mended(digest.kind(), what);
+    }
+}
