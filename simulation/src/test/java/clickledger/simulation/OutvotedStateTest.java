@@ -3,11 +3,11 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.StateDigest;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;

@@ -121,7 +121,8 @@ final class DigestTable {
 
     /** Moves the verified index toward {@code index}, over confirmed outputs alone. */
     void verifyConfirmed(long index) {
-        while (!isVerified(index) && !unconfirmed.containsKey(unverified.element().digest())) {
+        while (!isVerified(index)
+                && !unconfirmed.containsKey(unverified.element().digest())) {
             passOutput();
         }
     }

@@ -1,9 +1,9 @@
 package clickledger.cluster.host;
 
-import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.StateDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

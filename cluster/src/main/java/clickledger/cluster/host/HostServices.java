@@ -63,10 +63,12 @@ record HostServices(
 
     /** On the node's loop. */
     Replays replaysOf(ShardId shard) {
-        return replays.computeIfAbsent(shard, _ -> new Replays(shard, (kind, detail) -> {
-            incidents.replicaFailed();
-            mends.add(shard, kind, detail);
-        }));
+        return replays.computeIfAbsent(
+                shard,
+                _ -> new Replays(shard, (kind, detail) -> {
+                    incidents.replicaFailed();
+                    mends.add(shard, kind, detail);
+                }));
     }
 
     int self() {

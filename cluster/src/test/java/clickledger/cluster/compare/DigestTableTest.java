@@ -105,7 +105,8 @@ class DigestTableTest {
         int entries = 12;
         for (int seed = 0; seed < 500; seed++) {
             Random random = new Random(seed);
-            List<Integer> nodes = IntStream.range(0, 1 + random.nextInt(7)).boxed().toList();
+            List<Integer> nodes =
+                    IntStream.range(0, 1 + random.nextInt(7)).boxed().toList();
             Quorum quorum = new Quorum(nodes);
             int wrongNodes = random.nextInt((nodes.size() + 1) / 2);
             int firstWrong = 1 + random.nextInt(entries);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -202,7 +202,9 @@ class RunVerdictStoreTest {
         restart();
 
         assertThat(store.get("c0")).containsExactly(1);
-        assertThat(RunVerdictStore.FACTORY.digests(state)).map(StateDigest::name).containsExactly("histories-4-4.run");
+        assertThat(RunVerdictStore.FACTORY.digests(state))
+                .map(StateDigest::name)
+                .containsExactly("histories-4-4.run");
     }
 
     @Test

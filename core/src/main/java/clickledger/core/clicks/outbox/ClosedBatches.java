@@ -1,10 +1,10 @@
 package clickledger.core.clicks.outbox;
 
 import clickledger.core.ledger.DeltaBatch;
-import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
