@@ -16,8 +16,8 @@ import java.util.HexFormat;
 /** What {@code verify} checks of a sealed period's ledger, from every replica's export: its entries hash to the seal's head. */
 record ChainAudit(Inspector inspector) {
     void check(Seal seal) {
-        for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) {
-            Seal.LedgerClose sealed = seal.ledgers().get(shard.index());
+        for (ShardId shard : inspector.world().spec().initialMap().ledgerShards()) {
+            Seal.LedgerClose sealed = seal.ledgers().get(shard);
             for (Member member : inspector.world().group(shard).members()) {
                 inspector.checkEqual(
                         head(member, seal.period()),

@@ -231,7 +231,7 @@ class LostSealTest {
                 carriedFileChecks.add(() -> audit.checkCarried(seal));
                 billed += seal.clicks();
                 for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
-                    Seal.LedgerClose sealed = seal.ledgers().get(ledger.index());
+                    Seal.LedgerClose sealed = seal.ledgers().get(ledger);
                     Sealing.HashedPeriod held =
                             inspector.ask(ledger, new Sealing.HashPeriod(period, sealed.firstInvoiceNumber()));
                     assertThat(List.of(held.closed().chainHead(), held.invoicesRoot(), held.evidenceHash()))

@@ -61,18 +61,24 @@ final class SealAudit {
                         .filter(row -> row.stampMs() < seal.cutMs())
                         .count())
                 .toList();
-        expect(seal.archives().stream().map(Seal.ArchiveCut::cutPosition).toList(), cuts, seal, "cut");
+        expect(
+                seal.archives().values().stream()
+                        .map(Seal.ArchiveCut::cutPosition)
+                        .toList(),
+                cuts,
+                seal,
+                "cut");
         checkInvoices(seal, changes);
     }
 
     void checkCarried(Seal seal) {
-        spec.shards(ShardId.Kind.CLICK).forEach(shard -> checkCarried(seal, shard));
+        spec.initialMap().clickShards().forEach(shard -> checkCarried(seal, shard));
     }
 
     /** One node wrote them, and no other could write the same bytes again. */
     private void checkCarried(Seal seal, ShardId shard) {
         World world = inspector.world();
-        for (CarriedFile file : seal.archives().get(shard.index()).carried()) {
+        for (CarriedFile file : seal.archives().get(shard).carried()) {
             inspector.check(
                     world.scheduler()
                             .runUntil(
@@ -87,7 +93,7 @@ final class SealAudit {
     private void checkInvoices(Seal seal, List<Change> changes) {
         Map<LineKey, Amounts> lines = new HashMap<>();
         Map<Long, Amounts> invoiced = new HashMap<>();
-        for (ShardId shard : spec.shards(ShardId.Kind.LEDGER)) {
+        for (ShardId shard : spec.initialMap().ledgerShards()) {
             for (Line line : inspector
                     .ask(shard, new ListLines(seal.period(), Readers.EVERYTHING))
                     .lines()) {
@@ -96,7 +102,7 @@ final class SealAudit {
                         line.total(),
                         Amounts::plus);
             }
-            long first = seal.ledgers().get(shard.index()).firstInvoiceNumber();
+            long first = seal.ledgers().get(shard).firstInvoiceNumber();
             for (Invoice invoice : inspector
                     .ask(shard, new ListInvoices(seal.period(), first, Readers.EVERYTHING))
                     .invoices()) {

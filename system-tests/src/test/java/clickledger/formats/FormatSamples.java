@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.SaveCheckpoint;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -13,7 +14,6 @@ import java.lang.reflect.Type;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -64,7 +64,10 @@ final class FormatSamples {
             if (Map.class.isAssignableFrom(raw)) {
                 return new TreeMap<>(Map.of(valueOf(parts[0]), valueOf(parts[1])));
             }
-            Collection<Object> one = List.of(valueOf(parts[0]));
+            List<Object> one = List.of(valueOf(parts[0]));
+            if (raw == ByShard.class) {
+                return ByShard.inIdOrder(one);
+            }
             return Set.class.isAssignableFrom(raw) ? new TreeSet<>(one) : one;
         } else if (raw.isRecord()) {
             return recordOf(raw);

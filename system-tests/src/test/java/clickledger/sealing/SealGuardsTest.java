@@ -384,7 +384,7 @@ class SealGuardsTest {
         twoLedgers.loop.run(2000);
 
         assertThat(twoLedgers.ask(new ListPeriods(PERIOD, 2)).periods())
-                .flatMap(period -> period.seal().ledgers())
+                .flatMap(period -> period.seal().ledgers().values())
                 .map(Seal.LedgerClose::firstInvoiceNumber)
                 .containsExactly(1L, 2L, 3L, 4L);
     }

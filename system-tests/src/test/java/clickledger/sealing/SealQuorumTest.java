@@ -115,7 +115,7 @@ class SealQuorumTest {
 
         advanceTo(CUT_MS);
 
-        assertThat(seal(PERIOD).ledgers().getFirst().invoicesRoot()).isEqualTo("r");
+        assertThat(seal(PERIOD).ledgers().values().getFirst().invoicesRoot()).isEqualTo("r");
     }
 
     @Test

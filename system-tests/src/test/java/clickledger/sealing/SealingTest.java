@@ -71,7 +71,7 @@ class SealingTest {
         assertThat(page.nextPeriod()).isNull();
         Seal second = page.periods().get(1).seal();
         assertThat(second.previousHash()).isEqualTo(status().seal().hash());
-        assertThat(second.ledgers().getFirst().firstInvoiceNumber()).isEqualTo(2);
+        assertThat(second.ledgers().values().getFirst().firstInvoiceNumber()).isEqualTo(2);
     }
 
     @Test
@@ -108,7 +108,7 @@ class SealingTest {
 
         cluster.invoicesRoots[2] = cluster.invoicesRoots[0];
         cluster.loop.run(60_000);
-        assertThat(status().seal().ledgers().getFirst().invoicesRoot()).isEqualTo("root of 0");
+        assertThat(status().seal().ledgers().values().getFirst().invoicesRoot()).isEqualTo("root of 0");
     }
 
     @Test

@@ -10,8 +10,10 @@ import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.KeyRange;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.server.node.Node;
@@ -20,6 +22,7 @@ import clickledger.support.EmbeddedCluster;
 import clickledger.testkit.ForwardingReplica;
 import clickledger.testkit.MiswritingArchive;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 import tools.jackson.databind.JsonNode;
 
 /** The recount overrules the ledger, so three real nodes must never seal from an archive that is wrong. */
@@ -39,7 +43,9 @@ class WrongArchiveTest {
     private static final Duration DAY = Duration.ofDays(1);
 
     private final AtomicBoolean miswrite = new AtomicBoolean(true);
+    private final AtomicBoolean misrouted = new AtomicBoolean();
     private volatile Attempt stray;
+    private volatile boolean ownsAll = true;
 
     @Test
     void aWrongRowIsMendedAndAnIdInTheWrongShardStopsTheSeal(@TempDir Path folder) throws IOException {
@@ -53,19 +59,53 @@ class WrongArchiveTest {
             assertThat(sealed.get("cost_micros").asLong()).isEqualTo(3000);
             assertThat(sealed.at("/recount/adjustments").asLong()).isZero();
 
-            // A gateway's bug: the retry of "c0" reaches another shard, which takes it for a click.
-            ClusterSpec spec = cluster.config(1).spec();
-            String elsewhere = IntStream.range(0, 100)
-                    .mapToObj(i -> "d" + i)
-                    .filter(id -> !spec.clickShardOf(id).equals(spec.clickShardOf("c0")))
-                    .findFirst()
-                    .orElseThrow();
+            // A gateway's bug: the retry of "c0" reaches another shard, which is wrong about its range too.
+            String elsewhere = idElsewhere(cluster);
             stray = new Attempt("c0", 1, 1, NOON.plus(DAY).toEpochMilli(), 100, null);
             client.submit(new Click(elsewhere, 1, 1, NOON.plus(DAY), 100, null));
             cluster.setClock(NOON.plus(DAY).plus(DAY));
             JsonNode stopped = awaitPeriod(client, "2027-01-06", "whose click_id belongs to another shard");
             assertThat(stopped.get("state").asString()).isEqualTo("closing");
         }
+    }
+
+    @Test
+    void aShardThatKnowsItsRangeRefusesSuchAnId(@TempDir Path folder) throws IOException {
+        ownsAll = false;
+        try (EmbeddedCluster cluster = new EmbeddedCluster(
+                folder, NOON, Map.of(), new Node.Environment(InstantSource.system(), this::replicas))) {
+            ClickLedgerClient client = cluster.client();
+            client.submit(new Click("c0", 1, 1, NOON, 100, null));
+            client.flush();
+
+            stray = new Attempt("c0", 1, 1, NOON.toEpochMilli(), 100, null);
+            client.submit(new Click(idElsewhere(cluster), 1, 1, NOON, 7, null));
+            await().atMost(Duration.ofMinutes(2)).untilTrue(misrouted);
+            stray = null;
+            cluster.setClock(NOON.plus(DAY));
+
+            JsonNode sealed = awaitPeriod(client, "2027-01-05", "\"sealed\"");
+            assertThat(sealed.get("cost_micros").asLong()).isEqualTo(107);
+            assertThat(sealed.at("/recount/adjustments").asLong()).isZero();
+        }
+    }
+
+    private static String idElsewhere(EmbeddedCluster cluster) {
+        ShardMap map = cluster.config(1).spec().initialMap();
+        return IntStream.range(0, 100)
+                .mapToObj(i -> "d" + i)
+                .filter(id -> !map.clickShardOf(id).equals(map.clickShardOf("c0")))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static ReplicaContext owningAllIds(ReplicaContext real) {
+        return (ReplicaContext) Proxy.newProxyInstance(
+                ReplicaContext.class.getClassLoader(),
+                new Class<?>[] {ReplicaContext.class},
+                (_, method, arguments) -> method.getName().equals("initialRange")
+                        ? KeyRange.ALL
+                        : ReflectionSupport.invokeMethod(method, real, arguments));
     }
 
     private static JsonNode awaitPeriod(ClickLedgerClient client, String day, String text) {
@@ -82,12 +122,17 @@ class WrongArchiveTest {
         }
         MiswritingArchive archive = new MiswritingArchive(parts.archive(), () -> miswrite.getAndSet(false));
         Replica.Factory faulty = new ClickShard.Builder(parts.ids(), parts.verdicts(), archive, parts.maxOutboxBytes());
-        return (context, checkpoint) -> new ForwardingReplica(faulty.open(context, checkpoint)) {
-            @Override
-            public CompletableFuture<?> handle(Request<?> request) {
-                boolean misroute = request instanceof StoreAttempts && stray != null;
-                return real.handle(misroute ? new StoreAttempts(AttemptRows.pack(List.of(stray)), 1) : request);
-            }
-        };
+        return (context, checkpoint) ->
+                new ForwardingReplica(faulty.open(ownsAll ? owningAllIds(context) : context, checkpoint)) {
+                    @Override
+                    public CompletableFuture<?> handle(Request<?> request) {
+                        Attempt instead = stray;
+                        if (instead == null || !(request instanceof StoreAttempts)) {
+                            return real.handle(request);
+                        }
+                        misrouted.set(true);
+                        return real.handle(new StoreAttempts(AttemptRows.pack(List.of(instead)), 1));
+                    }
+                };
     }
 }

@@ -93,7 +93,7 @@ record AgedUpkeep(AgedCluster aged) {
     private void linkPast(BackupSource source, BackupFolder folder, Path directory) throws IOException {
         NodeConfig config = aged.cluster.node(1).config();
         String firstRealPart = ArchiveNames.ofDay(aged.past.period(aged.past.firstRealDay()));
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             Path files = config.dataDir().resolve(shard + "/files");
             Files.createDirectories(directory.resolve(shard.toString()));
             for (FileRef listed :

@@ -127,7 +127,7 @@ public final class RestoreCommand implements Callable<Integer> {
         NewCluster founding = LocalCluster.plan(port, new LocalCluster.Shape(nodes, null, settings))
                 .continuing(restore);
         if (LocalCluster.exists(directory)) {
-            restore.check(restore.snapshot().spec().allShards());
+            restore.check(restore.snapshot().shardMap().allShards());
         }
         Durable.createDirectories(directory);
         Durable.replace(directory.resolve(LocalCluster.RESTORE_MARK), new byte[0]);

@@ -54,7 +54,7 @@ public final class Backup {
         prepare(recheck);
         boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
         folder.makeRoom(keep);
-        source.forEach(spec.allShards(), shard -> {
+        source.forEach(spec.initialMap().allShards(), shard -> {
             Optional<Checkpoint> existing = checkpoint(shard, 0);
             existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
             progress.accept("copied " + shard + " as of its last checkpoint");
@@ -111,7 +111,7 @@ public final class Backup {
     private void prepare(boolean recheck) throws IOException {
         String sound = folder.newestSound().orElse(null);
         Snapshot last = sound == null ? null : folder.read(sound);
-        for (ShardId shard : spec.allShards()) {
+        for (ShardId shard : spec.initialMap().allShards()) {
             shards.put(shard, new ShardBackup(source, folder.files(shard), recheck));
         }
         if (!folder.snapshots().isEmpty()) {
@@ -122,7 +122,7 @@ public final class Backup {
             }
         }
         if (last != null && !recheck) {
-            for (ShardId shard : spec.allShards()) {
+            for (ShardId shard : spec.initialMap().allShards()) {
                 Objects.requireNonNull(shards.get(shard)).buildOn(last.of(shard), Long.parseLong(folder.newest()));
             }
         }
@@ -133,13 +133,14 @@ public final class Backup {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
         Function<ShardId, ShardBackup> files = shard -> Objects.requireNonNull(shards.get(shard));
-        history.lackedBy(source, spec.allShards(), this::takeCheckpoint, files).ifPresent(lack -> {
-            throw new ConfigException(
-                    "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
-                            + lack
-                            + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
-                            + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
-        });
+        history.lackedBy(source, spec.initialMap().allShards(), this::takeCheckpoint, files)
+                .ifPresent(lack -> {
+                    throw new ConfigException(
+                            "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
+                                    + lack
+                                    + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
+                                    + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
+                });
     }
 
     private Snapshot fittingSnapshot() throws IOException {
@@ -159,7 +160,7 @@ public final class Backup {
             if (problem.isEmpty()) {
                 Snapshot snapshot = new Snapshot(
                         spec,
-                        spec.allShards().stream().map(taken::get).toList(),
+                        spec.initialMap().allShards().stream().map(taken::get).toList(),
                         spec.manualClock() ? 0 : source.leaptMs(),
                         askedAtMs);
                 problem = snapshot.misfit().or(() -> unsealedLoss(snapshot));
@@ -176,7 +177,7 @@ public final class Backup {
 
     /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
     private Optional<String> takeAll(ShardId.Kind kind, Map<ShardId, Checkpoint> taken) {
-        return source.forEach(spec.shards(kind), shard -> takeOne(shard, taken)).stream()
+        return source.forEach(spec.initialMap().shards(kind), shard -> takeOne(shard, taken)).stream()
                 .flatMap(Optional::stream)
                 .findFirst();
     }

@@ -244,7 +244,7 @@ public record BackupFolder(Disk disk) {
             }
             later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs(), snapshot.completeThroughMs()));
             if (Pruning.keeps(later, 0, keep)) {
-                for (ShardId shard : snapshot.spec().allShards()) {
+                for (ShardId shard : snapshot.shardMap().allShards()) {
                     kept.computeIfAbsent(shard, _ -> new HashSet<>())
                             .addAll(snapshot.of(shard).files());
                 }

@@ -47,7 +47,7 @@ final class ColdSeeding implements Restore.Placing, AutoCloseable {
         oldDays = IntStream.rangeClosed(first, through)
                 .mapToObj(ArchiveNames::ofDay)
                 .collect(Collectors.toSet());
-        for (ShardId ledger : snapshot.spec().shards(ShardId.Kind.LEDGER)) {
+        for (ShardId ledger : snapshot.shardMap().ledgerShards()) {
             oldLedgerFiles.put(ledger, LedgerFiles.through(through, snapshot.spec(), snapshot.of(ledger)));
         }
     }
@@ -64,7 +64,7 @@ final class ColdSeeding implements Restore.Placing, AutoCloseable {
 
     /** Once all files are placed, a link that leads elsewhere is an abandoned restore's. The node would wait for its disk. */
     void dropEarlierLinks() throws IOException {
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             if (Files.isDirectory(seeding.filesFolder(shard))) {
                 try (DirectoryStream<Path> files = Files.newDirectoryStream(seeding.filesFolder(shard))) {
                     for (Path file : files) {

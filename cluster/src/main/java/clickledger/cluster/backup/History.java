@@ -9,6 +9,7 @@ import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -28,7 +29,7 @@ record History(
         String clusterId,
         @Nullable LastSeal seal,
         List<Long> indexes,
-        List<Stored> stored,
+        ByShard<Stored> stored,
         ControlSnapshot.Extent control) {
     /** Its hash covers all the seals before it. */
     record LastSeal(int period, String hash) {}
@@ -81,9 +82,7 @@ record History(
                         .map(seal -> new LastSeal(seal.period(), seal.hash()))
                         .orElse(null),
                 snapshot.checkpoints().stream().map(Checkpoint::index).toList(),
-                snapshot.spec().shards(ShardId.Kind.CLICK).stream()
-                        .map(shard -> Stored.of(snapshot.of(shard)))
-                        .toList(),
+                ByShard.of(snapshot.shardMap().clickShards(), shard -> Stored.of(snapshot.of(shard))),
                 ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)));
     }
 
@@ -109,13 +108,12 @@ record History(
             BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint, ShardBackup files) {
         boolean isControl = shard.equals(ShardId.CONTROL);
         if (!isControl
-                && (shard.kind() != ShardId.Kind.CLICK
-                        || stored.get(shard.index()).rows() == 0)) {
+                && (shard.kind() != ShardId.Kind.CLICK || stored.get(shard).rows() == 0)) {
             return Optional.empty();
         }
         Function<Checkpoint, Optional<String>> lack = checkpoint -> isControl
                 ? control.lackedBy(checkpoint, files::borrow)
-                : stored.get(shard.index()).lackedBy(shard, checkpoint, files);
+                : stored.get(shard).lackedBy(shard, checkpoint, files);
         boolean shown = source.nodes(shard).stream()
                 .flatMap(node -> source.checkpoint(shard, node).stream())
                 .anyMatch(own -> lack.apply(own).isEmpty());

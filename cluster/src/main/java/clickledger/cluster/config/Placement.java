@@ -20,7 +20,7 @@ public final class Placement {
         for (ShardId.Kind kind : ShardId.Kind.values()) {
             Map<Member, Integer> leadsOfKind = new HashMap<>();
             Map<Member, Integer> holds = new HashMap<>();
-            for (ShardId shard : spec.shards(kind)) {
+            for (ShardId shard : spec.initialMap().shards(kind)) {
                 Member leader = members.stream()
                         .min(fewest(leadsOfKind).thenComparing(fewest(leads)))
                         .orElseThrow();

@@ -26,7 +26,7 @@ public record Tolerance(int anyNodes, int ofNodes, int anyZones, List<String> vi
 
     public static Tolerance of(ClusterSpec spec, List<Member> members, int replicas) {
         Placement placement = new Placement(spec, members, replicas);
-        return of(spec.allShards().stream().map(placement::nodes).toList(), members);
+        return of(spec.initialMap().allShards().stream().map(placement::nodes).toList(), members);
     }
 
     /** Takes the ids of each shard's nodes. */

@@ -37,7 +37,7 @@ public record Seeding(NodeConfig config, Disk data) {
 
     /** The shards that this node founds. */
     public List<ShardId> shards() {
-        return config.spec().allShards().stream()
+        return config.spec().initialMap().allShards().stream()
                 .filter(shard -> config.definition().placement().nodes(shard).contains(config.nodeId()))
                 .toList();
     }

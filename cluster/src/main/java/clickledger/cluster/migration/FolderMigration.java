@@ -28,7 +28,7 @@ public final class FolderMigration {
         label.ifPresent(found -> found.check(config, data));
         OldMarks marks = new OldMarks(config, configDisk);
         Map<ShardId, OldReplica> replicas = new LinkedHashMap<>();
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             replicas.put(shard, new OldReplica(config, data, shard));
         }
         boolean hasOldLogs = replicas.values().stream().anyMatch(OldReplica::hasIdentity);

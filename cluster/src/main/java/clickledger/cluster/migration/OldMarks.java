@@ -94,7 +94,7 @@ final class OldMarks {
 
     private Map<ShardId, OldMark> decode(byte[] file) {
         Map<ShardId, OldMark> marks = new LinkedHashMap<>();
-        List<ShardId> shards = config.spec().allShards();
+        List<ShardId> shards = config.spec().initialMap().allShards();
         for (int i = 0; i < Math.min(shards.size(), file.length / SLOT_BYTES); i++) {
             ByteBuffer slot = ByteBuffer.wrap(file, i * SLOT_BYTES, SLOT_BYTES);
             int checksum = slot.getInt();

@@ -5,7 +5,9 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -16,7 +18,7 @@ import java.util.Optional;
  * click and control again, so that nothing in one rests on what a later one lacks. The two of the control shard are
  * then joined into one.
  *
- * @param checkpoints in the order of {@link ClusterSpec#allShards}
+ * @param checkpoints in the order of {@link ShardMap#allShards}
  * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
  * @param askedAtMs the earliest time on any clock when the click shards were asked for theirs; 0 if it was not noted
  */
@@ -26,8 +28,13 @@ public record Snapshot(
         List<Checkpoint> checkpoints,
         @Since(1) long leaptMs,
         @Since(2) long askedAtMs) {
+    /** The shards that it has checkpoints of. */
+    public ShardMap shardMap() {
+        return spec.initialMap();
+    }
+
     public Checkpoint of(ShardId shard) {
-        return checkpoints.get(spec.allShards().indexOf(shard));
+        return checkpoints.get(shardMap().allShards().indexOf(shard));
     }
 
     /** Every attempt, verdict, rule, token and seal from before this time is in the snapshot. Some later ones may be. */
@@ -37,7 +44,10 @@ public record Snapshot(
 
     /** The stamp that all click shards had reached. It lies in the future if the cluster time has been there. */
     public long stampMs() {
-        return clicks().stream().mapToLong(ClickProgress::stampMs).min().orElseThrow();
+        return clicks().values().stream()
+                .mapToLong(ClickProgress::stampMs)
+                .min()
+                .orElseThrow();
     }
 
     public Snapshot askedAt(long timeMs) {
@@ -46,14 +56,14 @@ public record Snapshot(
 
     /** Says why the checkpoints don't fit: each ledger shard must stand where each click shard can go on from. */
     public Optional<String> misfit() {
-        List<ClickProgress> clicks = clicks();
-        for (ShardId ledger : spec.shards(ShardId.Kind.LEDGER)) {
-            List<SourcePosition> sources = LedgerReplica.sources(spec, of(ledger));
-            for (int source = 0; source < clicks.size(); source++) {
+        ByShard<ClickProgress> clicks = clicks();
+        for (ShardId ledger : shardMap().ledgerShards()) {
+            ByShard<SourcePosition> sources = LedgerReplica.sources(spec, of(ledger));
+            for (ShardId source : shardMap().clickShards()) {
                 long applied = sources.get(source).batch();
-                long dropped = clicks.get(source).dropped().get(ledger.index());
+                long dropped = clicks.get(source).dropped().get(ledger);
                 if (applied < dropped || applied > clicks.get(source).batches()) {
-                    return Optional.of(ledger + " stands at batch " + applied + " of " + ShardId.click(source)
+                    return Optional.of(ledger + " stands at batch " + applied + " of " + source
                             + ", which can go on only from " + dropped + " to "
                             + clicks.get(source).batches());
                 }
@@ -62,10 +72,7 @@ public record Snapshot(
         return Optional.empty();
     }
 
-    private List<ClickProgress> clicks() {
-        return spec.shards(ShardId.Kind.CLICK).stream()
-                .map(this::of)
-                .map(ClickProgress::of)
-                .toList();
+    private ByShard<ClickProgress> clicks() {
+        return ByShard.of(shardMap().clickShards(), shard -> ClickProgress.of(of(shard)));
     }
 }

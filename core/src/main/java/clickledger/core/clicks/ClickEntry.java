@@ -25,7 +25,11 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
 
     /** Replaces verdict histories, if the next row's position is still that at which the leader found them current. */
     @Format("click.log.histories")
-    record Histories(long position, List<Rejudged> histories) {}
+    record Histories(long position, List<Rejudged> histories) {
+        List<String> clickIds() {
+            return histories.stream().map(Rejudged::clickId).toList();
+        }
+    }
 
     /** Notes retractions that were refused for want of a void, each by a hash of its key, so that their repeats are too. */
     @Format(value = "click.log.misses", since = 2)

@@ -13,7 +13,6 @@ import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Moment;
-import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.VerdictStory;
@@ -162,7 +161,7 @@ final class ClickMachine implements ShardState {
     /** Gives the ids that it left as they are. */
     List<String> apply(ClickEntry.Histories entry) {
         if (entry.position() != position) {
-            return entry.histories().stream().map(Rejudged::clickId).toList();
+            return entry.clickIds();
         }
         entry.histories().forEach(right -> verdicts.replace(right, stampMs()));
         return List.of();

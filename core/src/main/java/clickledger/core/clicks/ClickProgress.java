@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Checkpoint;
-import java.util.List;
 
 /**
  * How far a click shard's checkpoint has got.
@@ -12,7 +12,7 @@ import java.util.List;
  * @param dropped for each ledger shard, the last batch that it can no longer deliver
  * @param rows how many attempts and verdicts it has stored
  */
-public record ClickProgress(long stampMs, long batches, List<Long> dropped, long rows, ArchiveState archive) {
+public record ClickProgress(long stampMs, long batches, ByShard<Long> dropped, long rows, ArchiveState archive) {
     public static ClickProgress of(Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         return new ClickProgress(

@@ -128,7 +128,14 @@ public final class ClickShard implements Replica {
         queries = new FairQueue(context.loop(), TURNS);
         state = new ClickState(context, parts, saved);
         leader = new Leader(
-                context, state.machine, state.planner, state.ids, state.outbox, state.archive, parts.maxOutboxBytes());
+                context,
+                state.ownIds,
+                state.machine,
+                state.planner,
+                state.ids,
+                state.outbox,
+                state.archive,
+                parts.maxOutboxBytes());
         writes = new EarlyWrites(context, state.machine, leader);
         rescued = new RescuedWrites(context, state.machine, state.ids, writes);
         stories = new Stories(context, state.machine, state.ids);

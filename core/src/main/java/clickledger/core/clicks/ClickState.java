@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The parts that hold a click replica's state, which log entries move on. */
 final class ClickState {
+    final OwnIds ownIds;
     final Archive archive;
     final IdIndex ids;
     final Outbox outbox;
@@ -34,6 +35,7 @@ final class ClickState {
 
     ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved) {
         this.context = context;
+        ownIds = new OwnIds(context.shard(), context.initialRange());
         archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
         VerdictStore verdicts =
                 parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
@@ -62,6 +64,9 @@ final class ClickState {
         }
         appliedIndex = index;
         return switch (entry) {
+            case ClickEntry rows when !ownIds.include(rows) -> ownIds.refusal();
+            case ClickEntry.Histories mend
+            when !ownIds.include(mend) -> new StoreHistories.Logged(index, mend.clickIds());
             case ClickEntry rows -> {
                 outbox.markDelivered(rows.writes().delivered());
                 machine.sums().dropThrough(outbox.loggedAsDelivered());

@@ -10,6 +10,7 @@ import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.io.FormatGate;
 import clickledger.core.mending.StoreHistories;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class Leader {
     private static final long CREATED_AHEAD_MS = 30_000;
 
     private final ReplicaContext context;
+    private final OwnIds ownIds;
     private final ClickMachine machine;
     private final BoundaryPlanner planner;
     private final IdIndex ids;
@@ -53,6 +56,7 @@ final class Leader {
 
     Leader(
             ReplicaContext context,
+            OwnIds ownIds,
             ClickMachine machine,
             BoundaryPlanner planner,
             IdIndex ids,
@@ -60,6 +64,7 @@ final class Leader {
             Archive archive,
             long maxOutboxBytes) {
         this.context = context;
+        this.ownIds = ownIds;
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
@@ -111,7 +116,7 @@ final class Leader {
 
     CompletableFuture<Stored> store(StoreAttempts request) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
-        if (admits(attemptBacklog, request.count(), answer)) {
+        if (admits(attemptBacklog, request.count(), () -> ownIds.include(new AttemptRows(request.rows())), answer)) {
             requireNonNull(attemptLookups).add(request, answer);
         }
         return answer;
@@ -121,7 +126,7 @@ final class Leader {
     CompletableFuture<Stored> store(StoreVerdicts request, @Nullable IntPredicate isUndone) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
-        if (admits(verdictBacklog, request.verdicts().size(), answer)) {
+        if (admits(verdictBacklog, request.verdicts().size(), () -> ownIds.include(request.verdicts()), answer)) {
             lookUp(request, isUndone, isUndone == null, bytes, answer);
         }
         return answer;
@@ -157,7 +162,7 @@ final class Leader {
         return answer;
     }
 
-    private boolean admits(WriteBacklog backlog, int items, CompletableFuture<Stored> answer) {
+    private boolean admits(WriteBacklog backlog, int items, BooleanSupplier areOwn, CompletableFuture<Stored> answer) {
         if (proposer == null) {
             answer.completeExceptionally(notLeader());
             return false;
@@ -165,8 +170,10 @@ final class Leader {
         String overload = overload(backlog);
         if (overload != null) {
             refuse(items, overload, answer);
+        } else if (!areOwn.getAsBoolean()) {
+            answer.completeExceptionally(ownIds.refusal());
         }
-        return overload == null;
+        return !answer.isDone();
     }
 
     /** A request joins the backlog only now, so that its wait for files gets no other refused. */

@@ -198,10 +198,11 @@ final class Proposer {
         linger.proposed(loop.elapsedMs(), queuedBytes);
         loop.orStop(context.propose(entry).handle((outcome, failure) -> {
             inFlight = false;
-            if (failure == null) {
-                answer(taken, (Writes.Outcome) outcome);
+            if (outcome instanceof Writes.Outcome stored) {
+                answer(taken, stored);
             } else {
-                taken.forEach(pending -> pending.answer().completeExceptionally(Refusal.of(failure)));
+                Refusal refusal = failure == null ? (Refusal) outcome : Refusal.of(failure);
+                taken.forEach(pending -> pending.answer().completeExceptionally(refusal));
             }
             pump();
             return null;

@@ -29,7 +29,7 @@ public record SavedShard(
                 ClickMachine.State.initial(spec),
                 null,
                 null,
-                Outbox.State.empty(spec.ledgerShards()),
+                Outbox.State.empty(spec.initialMap().ledgerShards()),
                 ArchiveState.EMPTY,
                 null);
     }
@@ -46,7 +46,7 @@ public record SavedShard(
                 new ClickMachine.State(stampMs, batches, counters, HeavyHitters.State.empty(), 0, null),
                 ids,
                 null,
-                Outbox.State.after(batches, spec.ledgerShards()),
+                Outbox.State.after(batches, spec.initialMap().ledgerShards()),
                 archive,
                 new DecisionChecks.Saved(spec.calendar().firstUncutPeriod(stampMs), 0, 0));
     }

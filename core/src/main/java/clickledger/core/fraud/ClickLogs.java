@@ -61,7 +61,7 @@ record ClickLogs(
     }
 
     <R> CompletableFuture<List<R>> each(IntFunction<CompletableFuture<R>> step) {
-        return Futures.each(context.spec().shards(ShardId.Kind.CLICK), shard -> step.apply(shard.index()));
+        return Futures.each(context.shardMap().clickShards(), shard -> step.apply(shard.index()));
     }
 
     <R> CompletableFuture<R> ask(int shard, Request<R> request) {
@@ -105,7 +105,7 @@ record ClickLogs(
     }
 
     List<Long> starts() {
-        return Collections.nCopies(context.spec().clickShards(), 0L);
+        return Collections.nCopies(context.shardMap().clickShards().size(), 0L);
     }
 
     /** Gives the bucket of each click between two positions of each shard. */

@@ -308,7 +308,10 @@ public final class RuleTable implements Concern {
 
     private Rule add(Created entry) {
         Rule rule = Rule.created(rules.size() + 1L, entry.terms(), entry.act(), entry.salt());
-        rules.add(Stored.created(entry.key(), rule, control.replica().spec().clickShards()));
+        rules.add(Stored.created(
+                entry.key(),
+                rule,
+                control.replica().spec().initialMap().clickShards().size()));
         runIfUnfinished(rules.getLast());
         return rule;
     }
@@ -338,7 +341,8 @@ public final class RuleTable implements Concern {
         if (runner != null) {
             runner.stop();
         }
-        List<Long> starts = Collections.nCopies(control.replica().spec().clickShards(), 0L);
+        List<Long> starts = Collections.nCopies(
+                control.replica().spec().initialMap().clickShards().size(), 0L);
         return replace(
                 rule.retracted() == null ? rule : rule.with(rule.outcome().in(State.RETRACTING, null)),
                 stored.work().next().withVoidsFrom(starts));

@@ -3,6 +3,7 @@ package clickledger.core.ledger;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -126,7 +127,7 @@ public final class CountReads {
     @Format("ledger.status")
     public record Status(
             long watermarkMs,
-            List<SourcePosition> sources,
+            ByShard<SourcePosition> sources,
             int closedThroughPeriod,
             long publishes,
             long entries,

@@ -2,6 +2,7 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
+import clickledger.core.model.ByShard;
 import java.util.List;
 
 /**
@@ -19,7 +20,7 @@ public record Publish(
         long number,
         long watermarkMs,
         long recordedAtMs,
-        List<SourceRange> sources,
+        ByShard<SourceRange> sources,
         List<Link> links,
         int round,
         List<Adjustment> adjustments,

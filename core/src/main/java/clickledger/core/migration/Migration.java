@@ -44,7 +44,7 @@ public final class Migration {
     /** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
     public static Snapshot snapshot(Snapshot old) {
         List<Checkpoint> checkpoints = new ArrayList<>();
-        for (ShardId shard : old.spec().allShards()) {
+        for (ShardId shard : old.spec().initialMap().allShards()) {
             Checkpoint checkpoint = old.of(shard);
             checkpoints.add(
                     new Checkpoint(checkpoint.index(), translate(shard, checkpoint.state()), checkpoint.files()));
@@ -54,7 +54,8 @@ public final class Migration {
 
     public static void requireRestorable(Snapshot migrated) {
         migrated.spec()
-                .shards(ShardId.Kind.CLICK)
+                .initialMap()
+                .clickShards()
                 .forEach(
                         shard -> OldClicks.refuseFirstRelease(migrated.of(shard).state()));
     }

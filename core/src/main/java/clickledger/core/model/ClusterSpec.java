@@ -2,7 +2,6 @@ package clickledger.core.model;
 
 import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -45,27 +44,24 @@ public record ClusterSpec(
         return calendar.firstUncutPeriod(createdAtMs);
     }
 
+    /** The shards that the cluster was created with. A replica or a route asks its context for the current map. */
+    public ShardMap initialMap() {
+        return ShardMap.initial(clickShards, ledgerShards);
+    }
+
     public ShardId clickShardOf(String clickId) {
-        return ShardId.click(Partitions.shardOf(Partitions.ofClickId(clickId), clickShards));
+        return initialMap().clickShardOf(clickId);
     }
 
     public ShardId ledgerShardOf(long advertiserId) {
-        return ShardId.ledger(Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), ledgerShards));
+        return initialMap().ledgerShardOf(advertiserId);
     }
 
     public List<ShardId> shards(ShardId.Kind kind) {
-        return allShards().stream().filter(shard -> shard.kind() == kind).toList();
+        return initialMap().shards(kind);
     }
 
     public List<ShardId> allShards() {
-        List<ShardId> shards = new ArrayList<>();
-        for (int i = 0; i < clickShards; i++) {
-            shards.add(ShardId.click(i));
-        }
-        for (int i = 0; i < ledgerShards; i++) {
-            shards.add(ShardId.ledger(i));
-        }
-        shards.add(ShardId.CONTROL);
-        return shards;
+        return initialMap().allShards();
     }
 }

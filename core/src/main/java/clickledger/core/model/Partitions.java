@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.zip.CRC32C;
 
-/** Routes clicks by their id alone, and ledger entries by their advertiser. These functions never change. */
+/**
+ * The keys by which a {@link ShardMap} routes: a click's from its id alone, and a ledger entry's from its advertiser. A key has 32
+ * bits, of which the highest nine are its partition. These functions never change.
+ */
 public final class Partitions {
     public static final int COUNT = 512;
+
+    private static final int PARTITION_BITS = 9;
 
     /** A prime, so that ids that are all multiples of a power of two or ten still spread. */
     private static final long ADVERTISER_MODULUS = 1_000_003;
@@ -15,14 +20,20 @@ public final class Partitions {
 
     private Partitions() {}
 
-    public static int ofClickId(byte[] text, int offset, int length) {
+    /** The partition is the id's CRC-32C modulo 512, and the CRC's other bits follow it. */
+    public static long keyOfClickId(byte[] text, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(text, offset, length);
-        return (int) (crc.getValue() % COUNT);
+        return Integer.toUnsignedLong(Integer.rotateRight((int) crc.getValue(), PARTITION_BITS));
     }
 
-    public static int ofClickId(String clickId) {
-        return ofClickId(clickId.getBytes(US_ASCII), 0, clickId.length());
+    public static long keyOfClickId(String clickId) {
+        return keyOfClickId(clickId.getBytes(US_ASCII), 0, clickId.length());
+    }
+
+    /** All advertisers of a partition have one key, since a seal compares each partition's sum with one ledger shard. */
+    public static long keyOfAdvertiser(long advertiserId) {
+        return firstKey(ofAdvertiser(advertiserId));
     }
 
     /** Plain enough to be written in SQL. */
@@ -30,8 +41,11 @@ public final class Partitions {
         return (int) (advertiserId % ADVERTISER_MODULUS * ADVERTISER_MULTIPLIER % ADVERTISER_MODULUS % COUNT);
     }
 
-    /** Each shard holds a contiguous range of partitions. */
-    public static int shardOf(int partition, int shards) {
-        return partition * shards / COUNT;
+    public static long firstKey(int partition) {
+        return (long) partition << (Integer.SIZE - PARTITION_BITS);
+    }
+
+    static int ofKey(long key) {
+        return (int) (key >> (Integer.SIZE - PARTITION_BITS));
     }
 }

@@ -7,6 +7,8 @@ import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.KeyRange;
+import clickledger.core.model.ShardMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,16 @@ public interface ReplicaContext extends Mends {
     int node();
 
     ClusterSpec spec();
+
+    /** The map as this node knows it. It may guide a leader, but what a log entry does must follow from the log alone. */
+    default ShardMap shardMap() {
+        return spec().initialMap();
+    }
+
+    /** The keys that this click or ledger shard was founded with. */
+    default KeyRange initialRange() {
+        return spec().initialMap().rangeOf(shard());
+    }
 
     Loop loop();
 

@@ -12,6 +12,7 @@ import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Futures;
@@ -72,21 +73,20 @@ final class Adjuster {
         this.secondOpinions = recounters.stream().map(Recounter::secondOpinion).toList();
     }
 
-    CompletableFuture<Adjusted> adjust(List<Integer> differing, List<Result> recounts, List<PartitionSums> billed) {
+    CompletableFuture<Adjusted> adjust(
+            List<Integer> differing, ByShard<Result> recounts, ByShard<PartitionSums> billed) {
         ShardId ledger = ledgerOf(differing.getFirst());
         List<Integer> partitions = differing.stream()
                 .filter(partition -> ledgerOf(partition).equals(ledger))
                 .toList();
-        PartitionSums compared = billed.get(ledger.index());
+        PartitionSums compared = billed.get(ledger);
         return confirmRecounts(recounts).thenCompose(_ -> descend(ledger, partitions, compared));
     }
 
     /** The ledger agrees with these recounts, so a node that gave another has erred, and must not build on that. */
-    void overruleAllBut(List<Result> right) {
+    void overruleAllBut(ByShard<Result> right) {
         for (Opinion opinion : disputed) {
-            if (context.formatVersion() >= 2
-                    && !opinion.figures()
-                            .equals(figures(right.get(opinion.shard().index())))) {
+            if (context.formatVersion() >= 2 && !opinion.figures().equals(figures(right.get(opinion.shard())))) {
                 Futures.mayBeRefused(context.shards()
                         .callNode(opinion.node(), new Recounting.Forget(opinion.shard()), FIRST_TIMEOUT_MS));
             }
@@ -107,7 +107,7 @@ final class Adjuster {
                 });
     }
 
-    private CompletableFuture<?> confirmRecounts(List<Result> recounts) {
+    private CompletableFuture<?> confirmRecounts(ByShard<Result> recounts) {
         // A shard of one replica has no second to ask.
         asked = secondOpinions.stream()
                 .filter(second -> context.shards().votingNodes(second.shard()).size() != 1)
@@ -116,7 +116,7 @@ final class Adjuster {
                 asked,
                 second -> waits.until("a second recount of " + second.shard(), second::result)
                         .thenAccept(again -> {
-                            Result result = recounts.get(second.shard().index());
+                            Result result = recounts.get(second.shard());
                             if (!figures(again).equals(figures(result))) {
                                 Recounter first = recounters.get(second.shard().index());
                                 String nodes = first.node() + " and " + second.node();
@@ -201,7 +201,7 @@ final class Adjuster {
     }
 
     private ShardId ledgerOf(int partition) {
-        return ShardId.ledger(Partitions.shardOf(partition, context.spec().ledgerShards()));
+        return context.shardMap().ledgerShardOfKey(Partitions.firstKey(partition));
     }
 
     private static Refusal conflict(String message) {

@@ -175,10 +175,8 @@ public final class Periods implements Concern {
         return readSeals(request.period(), request.period() + 1)
                 .thenCombine(
                         new SealBasis(control).requireKept(chain, List.of(request.shard())),
-                        (found, _) -> new Judged.Sealed(found.getFirst()
-                                .archives()
-                                .get(request.shard().index())
-                                .judged()));
+                        (found, _) -> new Judged.Sealed(
+                                found.getFirst().archives().get(request.shard()).judged()));
     }
 
     private int today() {

@@ -5,6 +5,7 @@ import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.mending.Judged;
+import clickledger.core.model.ByShard;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The final word on one period. Both totals include prior-period lines. Hashes are SHA-256 in lower-case hex. What
  * may be null is null in the seals of 0.2.0, whose document has format 1.
  *
- * @param archives one for each click shard, in order
- * @param ledgers one for each ledger shard, in order
+ * @param archives of each click shard
+ * @param ledgers of each ledger shard
  * @param previousHash the hash of the seal before it; 64 zeros for the first
  * @param hash of its {@link SealDocument}
  * @param statesDays whether that says how long the days before it were
@@ -32,8 +33,8 @@ public record Seal(
         long clicks,
         BigInteger costMicros,
         Reconciliation recount,
-        List<ArchiveCut> archives,
-        List<LedgerClose> ledgers,
+        ByShard<ArchiveCut> archives,
+        ByShard<LedgerClose> ledgers,
         String previousHash,
         String hash,
         @Since(1) @Nullable Integer rulesVersion,

@@ -65,7 +65,7 @@ final class SealBasis {
     CompletableFuture<Done> requireKept(SealChain chain) {
         return requireKept(
                 chain,
-                context.spec().allShards().stream()
+                context.shardMap().allShards().stream()
                         .filter(shard -> !shard.equals(ShardId.CONTROL))
                         .toList());
     }
@@ -146,7 +146,7 @@ final class SealBasis {
         return asked.shard().kind() == ShardId.Kind.LEDGER
                 ? asked.call(new Sealing.AskClosed(seal.period(), asked.node() == null))
                         .thenApply(Sealing.IsClosed::closed)
-                : hasCut(asked, seal.period(), seal.archives().get(asked.shard().index()))
+                : hasCut(asked, seal.period(), seal.archives().get(asked.shard()))
                         .thenCompose(hasRows -> hasRows && context.formatVersion() >= 2
                                 ? hasCarried(asked, seal, chain)
                                 : completedFuture(hasRows));
@@ -161,8 +161,7 @@ final class SealBasis {
             if (!seal.equals(newest) && !(seal.statesDays() && seal.clusterId().equals(newest.clusterId()))) {
                 break;
             }
-            List<CarriedFile> carried =
-                    seal.archives().get(asked.shard().index()).carried();
+            List<CarriedFile> carried = seal.archives().get(asked.shard()).carried();
             if (carried != null && !carried.isEmpty()) {
                 List<FileRef> files = carried.stream().map(CarriedFile::ref).toList();
                 return asked.call(new CarriedFiles.AskKept(seal.period(), files, asked.node() == null))

@@ -8,6 +8,7 @@ import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,7 +50,7 @@ record SealChain(List<Seal> seals, @Since(1) @Nullable List<Volume> volumes) {
         private static Volume write(FileStore store, List<Seal> seals) {
             Seal first = seals.getFirst();
             long[] numbers = seals.stream()
-                    .flatMap(seal -> seal.ledgers().stream())
+                    .flatMap(seal -> seal.ledgers().values().stream())
                     .mapToLong(Seal.LedgerClose::firstInvoiceNumber)
                     .toArray();
             try (CheckedFile.Writer file =
@@ -136,7 +137,7 @@ record SealChain(List<Seal> seals, @Since(1) @Nullable List<Volume> volumes) {
             Seal seal = seals.get(period - seals.getFirst().period());
             return new GetNumbering.Numbering(
                     ClusterSpec.seriesOf(seal.clusterId()),
-                    seal.ledgers().get(ledgerShard).firstInvoiceNumber());
+                    seal.ledgers().get(ShardId.ledger(ledgerShard)).firstInvoiceNumber());
         }
         Volume volume = allVolumes().stream()
                 .filter(each -> period < each.endPeriod())

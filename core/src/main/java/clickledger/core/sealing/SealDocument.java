@@ -47,7 +47,7 @@ public final class SealDocument {
         }
         writeRecount(document.putObject("recount"), seal.recount());
         ArrayNode archives = document.putArray("click_shards");
-        for (Seal.ArchiveCut cut : seal.archives()) {
+        for (Seal.ArchiveCut cut : seal.archives().values()) {
             ObjectNode shard = archives.addObject()
                     .put("cut_position", cut.cutPosition())
                     .put("files", cut.files())
@@ -63,7 +63,7 @@ public final class SealDocument {
             }
         }
         ArrayNode ledgers = document.putArray("ledger_shards");
-        for (Seal.LedgerClose close : seal.ledgers()) {
+        for (Seal.LedgerClose close : seal.ledgers().values()) {
             ObjectNode shard = ledgers.addObject()
                     .put("chain_head", close.chainHead())
                     .put("clicks", close.clicks())

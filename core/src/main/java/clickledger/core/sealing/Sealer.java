@@ -12,6 +12,7 @@ import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -59,8 +60,8 @@ final class Sealer {
         this.chain = chain;
         this.term = new TermScope(context.loop());
         this.waits = new Waits(context.loop(), term);
-        this.ledgers = context.spec().shards(ShardId.Kind.LEDGER);
-        this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
+        this.ledgers = context.shardMap().ledgerShards();
+        this.recounters = context.shardMap().clickShards().stream()
                 .map(shard -> new Recounter(context, shard, period, null))
                 .toList();
         this.basis = new SealBasis(control);
@@ -107,15 +108,18 @@ final class Sealer {
                 ledger -> waits.until(
                         ledger + " to publish and sum all that is stamped before the cut",
                         () -> context.shards().callLeader(ledger, new SumPartitions(period), LEDGER_TIMEOUT_MS)));
-        return recounts.thenCompose(results -> sums.thenCompose(billed -> compare(results, billed)));
+        return recounts.thenCompose(
+                results -> sums.thenCompose(billed -> compare(ByShard.inIdOrder(results), ByShard.inIdOrder(billed))));
     }
 
-    private CompletableFuture<Object> compare(List<Result> recounts, List<PartitionSums> billed) {
+    private CompletableFuture<Object> compare(ByShard<Result> recounts, ByShard<PartitionSums> billed) {
         Differences<Integer> partitions = new Differences<>(Comparator.<Integer>naturalOrder());
-        recounts.forEach(result ->
-                result.partitions().forEach(sum -> partitions.addRecount(sum.partition(), sum.total(), sum.digest())));
-        billed.forEach(sums ->
-                sums.partitions().forEach(sum -> partitions.addLedger(sum.partition(), sum.total(), sum.digest())));
+        recounts.values()
+                .forEach(result -> result.partitions()
+                        .forEach(sum -> partitions.addRecount(sum.partition(), sum.total(), sum.digest())));
+        billed.values()
+                .forEach(sums -> sums.partitions()
+                        .forEach(sum -> partitions.addLedger(sum.partition(), sum.total(), sum.digest())));
         List<Integer> differing = List.copyOf(partitions.differing().keySet());
         if (!differing.isEmpty()) {
             return adjuster.adjust(differing, recounts, billed).thenApply(_ -> {
@@ -126,29 +130,29 @@ final class Sealer {
         adjuster.overruleAllBut(recounts);
         return basis.requireKept(chain)
                 .thenCompose(_ -> each(recounters, recounter -> {
-                    Result result = recounts.get(recounter.shard().index());
+                    Result result = recounts.get(recounter.shard());
                     return basis.requireCurrent(recounter, period, result.archive())
                             .thenCompose(_ -> recounter.keepCarried(result));
                 }))
-                .thenCompose(_ -> each(ledgers, ledger -> close(ledger, billed.get(ledger.index()))))
-                .thenCompose(this::hash)
+                .thenCompose(_ -> each(ledgers, ledger -> close(ledger, billed.get(ledger))))
+                .thenCompose(closes -> hash(ByShard.inIdOrder(closes)))
                 .thenCompose(hashed -> control.propose(Seals.of(
                         context.spec(),
                         period,
                         recounts,
-                        hashed,
+                        ByShard.inIdOrder(hashed),
                         gaps.gapsOf(period),
                         chain.last(),
                         context.formatVersion())));
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */
-    private CompletableFuture<List<HashedPeriod>> hash(List<ClosedPeriod> closes) {
-        List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, chain.last());
+    private CompletableFuture<List<HashedPeriod>> hash(ByShard<ClosedPeriod> closes) {
+        ByShard<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, chain.last());
         return each(ledgers, ledger -> {
-            HashPeriod request = new HashPeriod(period, firstNumbers.get(ledger.index()));
+            HashPeriod request = new HashPeriod(period, firstNumbers.get(ledger));
             return ReplicaPoll.of(context.shards(), ledger, "invoices", request, LEDGER_TIMEOUT_MS)
-                    .confirming(hashed -> hashed.closed().equals(closes.get(ledger.index())));
+                    .confirming(hashed -> hashed.closed().equals(closes.get(ledger)));
         });
     }
 

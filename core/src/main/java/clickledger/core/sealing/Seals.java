@@ -6,13 +6,14 @@ import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a seal together from the recounts, the ledger shards' closes and the seal before it. */
@@ -24,14 +25,14 @@ public final class Seals {
     public static Seal of(
             ClusterSpec spec,
             int period,
-            List<Result> recounts,
-            List<HashedPeriod> hashed,
+            ByShard<Result> recounts,
+            ByShard<HashedPeriod> hashed,
             List<Gap> gaps,
             @Nullable Seal previous,
             int formatVersion) {
-        List<ClosedPeriod> closes = hashed.stream().map(HashedPeriod::closed).toList();
-        List<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
-        Reconciliation reconciliation = reconcile(recounts, closes);
+        ByShard<ClosedPeriod> closes = hashed.map(HashedPeriod::closed);
+        ByShard<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
+        Reconciliation reconciliation = reconcile(recounts.values(), closes.values());
         BillingCalendar calendar = spec.calendar();
         Function<String, Seal> withHash = hash -> new Seal(
                 spec.clusterId(),
@@ -43,10 +44,9 @@ public final class Seals {
                 reconciliation.clicks(),
                 reconciliation.costMicros(),
                 reconciliation,
-                recounts.stream().map(Result::archive).toList(),
-                IntStream.range(0, hashed.size())
-                        .mapToObj(shard -> close(hashed.get(shard), firstNumbers.get(shard)))
-                        .toList(),
+                recounts.map(Result::archive),
+                ByShard.of(
+                        hashed.shards(ShardId.Kind.LEDGER), shard -> close(hashed.get(shard), firstNumbers.get(shard))),
                 previous == null ? NO_PREVIOUS_HASH : previous.hash(),
                 hash,
                 ClickRules.VERSION,
@@ -55,17 +55,18 @@ public final class Seals {
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 
-    public static List<Long> firstInvoiceNumbers(List<ClosedPeriod> closes, @Nullable Seal previous) {
+    /** Invoices are numbered through the ledger shards in the order of their ids. */
+    public static ByShard<Long> firstInvoiceNumbers(ByShard<ClosedPeriod> closes, @Nullable Seal previous) {
         long next = previous == null
                 ? 1
-                : previous.ledgers().getLast().firstInvoiceNumber()
-                        + previous.ledgers().getLast().invoices();
+                : previous.ledgers().values().getLast().firstInvoiceNumber()
+                        + previous.ledgers().values().getLast().invoices();
         List<Long> numbers = new ArrayList<>();
-        for (ClosedPeriod close : closes) {
+        for (ClosedPeriod close : closes.values()) {
             numbers.add(next);
             next += close.invoices();
         }
-        return numbers;
+        return ByShard.inIdOrder(numbers);
     }
 
     private static Seal.LedgerClose close(HashedPeriod hashed, long firstNumber) {

@@ -97,7 +97,7 @@ public final class ClusterClock implements Concern {
     }
 
     private CompletableFuture<?> handOn() {
-        return Futures.each(replica.spec().shards(ShardId.Kind.CLICK), this::handTo);
+        return Futures.each(replica.shardMap().clickShards(), this::handTo);
     }
 
     private CompletableFuture<Done> handTo(ShardId shard) {

@@ -69,7 +69,7 @@ class AttemptRowsTest {
 
     @Test
     void theRoutesNeverChange() {
-        assertThat(Partitions.ofClickId("123456789")).isEqualTo((int) (0xE3069283L % 512));
+        assertThat(Partitions.ofKey(Partitions.keyOfClickId("123456789"))).isEqualTo((int) (0xE3069283L % 512));
         assertThat(Partitions.ofAdvertiser(17)).isEqualTo(17 * 618_041 % 1_000_003 % 512);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
+import clickledger.core.model.ByShard;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -50,7 +52,8 @@ class SealChainTest {
             assertThat(chain.between(needed, seal.period(), seal.period() + 1)).containsExactly(seal);
             assertThat(chain.numbering(seal.period(), shard))
                     .isEqualTo(new GetNumbering.Numbering(
-                            seal.clusterId(), seal.ledgers().get(shard).firstInvoiceNumber()));
+                            seal.clusterId(),
+                            seal.ledgers().get(ShardId.ledger(shard)).firstInvoiceNumber()));
         }
     }
 
@@ -69,8 +72,8 @@ class SealChainTest {
                 0,
                 ZERO,
                 none,
-                List.of(),
-                ledgers,
+                ByShard.none(),
+                ByShard.inIdOrder(ledgers),
                 "",
                 "" + period,
                 null,

@@ -105,9 +105,7 @@ public final class BackupRoutes {
         if (seconds == null || seconds < 0 || seconds > MAX_HOLD_SECONDS) {
             throw Problem.invalid("seconds must be from 0 to " + MAX_HOLD_SECONDS);
         }
-        return Futures.each(
-                        node.spec().shards(ShardId.Kind.CLICK),
-                        shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
+        return Futures.each(node.shardMap().clickShards(), shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
                 .thenApply(_ -> hold);
     }
 
@@ -136,7 +134,7 @@ public final class BackupRoutes {
     }
 
     private ShardId shard(Call call) {
-        return node.shardNamed(call.text("shard"), node.spec().allShards());
+        return node.shardNamed(call.text("shard"), node.shardMap().allShards());
     }
 
     private CompletableFuture<GapView> view(Gap gap) {

@@ -113,7 +113,7 @@ public final class AuditRoutes {
         FileCursor from = given == null ? new FileCursor(CARRIED, 0) : given;
         int limit = call.limit();
         return seals.of(call.period("period")).thenCompose(seal -> {
-            Seal.ArchiveCut cut = seal.archives().get(shard.index());
+            Seal.ArchiveCut cut = seal.archives().get(shard);
             List<ArchiveFileView> carried = from.segment() == CARRIED ? carried(cut, from.skip()) : List.of();
             if (carried.size() > limit) {
                 return CompletableFuture.completedFuture(new ArchiveFileList(
@@ -192,6 +192,6 @@ public final class AuditRoutes {
     }
 
     private ShardId shard(Call call, ShardId.Kind kind) {
-        return node.shardNamed(call.text("shard"), node.spec().shards(kind));
+        return node.shardNamed(call.text("shard"), node.shardMap().shards(kind));
     }
 }

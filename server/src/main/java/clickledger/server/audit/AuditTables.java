@@ -88,7 +88,7 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatt
     }
 
     private CompletableFuture<Rows> invoices(Page page) {
-        long firstNumber = seal.ledgers().get(shard.index()).firstInvoiceNumber();
+        long firstNumber = seal.ledgers().get(shard).firstInvoiceNumber();
         return node.ask(shard, new InvoiceReads.ListInvoices(seal.period(), firstNumber, page))
                 .thenApplyAsync(
                         answer -> new Rows(

@@ -105,19 +105,16 @@ public final class FindingRoutes {
 
     /** Fills the listing, and gives where the next page starts. */
     private CompletableFuture<LogCursor> list(Call call, Listing listing) {
-        LogCursor from = LogCursor.of(call, node.spec());
+        LogCursor from = LogCursor.of(call, node.shardMap());
         return seals.of(listing.period()).thenCompose(seal -> {
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(
-                    new FindingSources(node.shards()),
-                    listing,
-                    none ? new LogCursor(node.spec().clickShards(), 0) : from);
+            return fill(new FindingSources(node.shards()), listing, none ? LogCursor.end(node.shardMap()) : from);
         });
     }
 
     private CompletableFuture<LogCursor> fill(FindingSources sources, Listing listing, LogCursor at) {
-        if (at.isEnd(node.spec()) || listing.room() == 0) {
+        if (at.isEnd(node.shardMap()) || listing.room() == 0) {
             return CompletableFuture.completedFuture(at);
         }
         ShardId shard = ShardId.click(at.shard());
@@ -137,6 +134,6 @@ public final class FindingRoutes {
     }
 
     private @Nullable String encode(LogCursor next) {
-        return next.encode(node.spec());
+        return next.encode(node.shardMap());
     }
 }

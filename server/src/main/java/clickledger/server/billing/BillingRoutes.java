@@ -96,7 +96,8 @@ public final class BillingRoutes {
                 found.stream().limit(limit).map(InvoiceReads.Invoice::period).toList();
         return node.ask(
                         ShardId.CONTROL,
-                        new GetNumbering(node.spec().ledgerShardOf(advertiserId).index(), periods))
+                        new GetNumbering(
+                                node.shardMap().ledgerShardOf(advertiserId).index(), periods))
                 .thenApplyAsync(
                         numbering -> {
                             List<Invoice> page = new ArrayList<>();

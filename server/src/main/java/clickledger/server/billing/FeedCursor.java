@@ -4,6 +4,8 @@ import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Cursors;
 import clickledger.core.migration.Migration;
+import clickledger.core.model.ByShard;
+import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import java.util.Objects;
  *
  * @param nextShard whose turn it is
  */
-public record FeedCursor(String clusterId, int nextShard, List<String> places) {
+public record FeedCursor(String clusterId, int nextShard, ByShard<String> places) {
     /** What fits the request line of every release. */
     private static final int MAX_PLAIN_CHARACTERS = 4000;
 
@@ -35,10 +37,7 @@ public record FeedCursor(String clusterId, int nextShard, List<String> places) {
                 .map(packed -> new FeedCursor(packed.clusterId, packed.nextShard, unpack(packed.places)))
                 .orElseGet(() -> {
                     FeedCursor plain = Call.decodeCursor(text, FeedCursor.class);
-                    return new FeedCursor(
-                            plain.clusterId,
-                            plain.nextShard,
-                            plain.places.stream().map(Migration::feedPlace).toList());
+                    return new FeedCursor(plain.clusterId, plain.nextShard, plain.places.map(Migration::feedPlace));
                 });
     }
 
@@ -55,17 +54,17 @@ public record FeedCursor(String clusterId, int nextShard, List<String> places) {
     }
 
     /** Whether this shard is to finish its slice before another has its turn. */
-    static boolean mustStayAt(int shard, List<String> places) {
+    static boolean mustStayAt(ShardId shard, ByShard<String> places) {
         return isWithinSlice(numbersOf(places.get(shard)))
-                && places.stream()
+                && places.values().stream()
                                 .filter(place -> isWithinSlice(numbersOf(place)))
                                 .count()
                         > MAX_WITHIN_SLICES;
     }
 
     private byte[] pack() {
-        ByteWriter packed = new ByteWriter(places.size());
-        for (String place : places) {
+        ByteWriter packed = new ByteWriter(places.values().size());
+        for (String place : places.values()) {
             long[] numbers = numbersOf(place);
             boolean within = isWithinSlice(numbers);
             packed.writeUnsigned(numbers[0] << 1 | (within ? 1 : 0));
@@ -76,7 +75,7 @@ public record FeedCursor(String clusterId, int nextShard, List<String> places) {
         return packed.toArray();
     }
 
-    private static List<String> unpack(byte[] places) {
+    private static ByShard<String> unpack(byte[] places) {
         List<String> all = new ArrayList<>();
         try {
             for (ByteReader packed = new ByteReader(places); packed.hasMore(); ) {
@@ -92,7 +91,7 @@ public record FeedCursor(String clusterId, int nextShard, List<String> places) {
         } catch (IndexOutOfBoundsException _) {
             throw invalid();
         }
-        return all;
+        return ByShard.inIdOrder(all);
     }
 
     /** The last publish that is read, the last of the slice that is being read, and the last entry read in that. */

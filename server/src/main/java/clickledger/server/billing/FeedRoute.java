@@ -2,6 +2,7 @@ package clickledger.server.billing;
 
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerRoutes.Entry;
@@ -12,7 +13,6 @@ import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +46,14 @@ public final class FeedRoute {
     }
 
     private CompletableFuture<Feed> feed(Call call) {
-        int shards = node.spec().ledgerShards();
+        List<ShardId> shards = node.shardMap().ledgerShards();
         String text = call.optionalText("cursor");
         FeedCursor cursor = text != null
                 ? FeedCursor.of(text)
-                : new FeedCursor(node.spec().clusterId(), 0, Collections.nCopies(shards, ""));
+                : new FeedCursor(node.spec().clusterId(), 0, ByShard.of(shards, _ -> ""));
         // A restored cluster has a new identity, and may number its later entries differently.
         if (!node.spec().clusterId().equals(cursor.clusterId())
-                || cursor.places().size() != shards) {
+                || !cursor.places().shards(ShardId.Kind.LEDGER).equals(shards)) {
             throw Problem.invalid("cursor is from the feed of another cluster");
         }
         return new Reading(node.forCall(call), cursor, call.limit()).fill();
@@ -63,9 +63,10 @@ public final class FeedRoute {
     private static final class Reading {
         private final NodeServices node;
         private final List<Entry> entries = new ArrayList<>();
-        private final List<String> places;
+        private final List<ShardId> shards;
         private final int limit;
-        private int shard;
+        private ByShard<String> places;
+        private ShardId shard;
         private int asked;
         private boolean caughtUp = true;
         private long watermarkMs = Long.MAX_VALUE;
@@ -73,29 +74,34 @@ public final class FeedRoute {
         Reading(NodeServices node, FeedCursor cursor, int limit) {
             this.node = node;
             this.limit = limit;
-            places = new ArrayList<>(cursor.places());
-            shard = Math.floorMod(cursor.nextShard(), places.size());
+            shards = node.shardMap().ledgerShards();
+            places = cursor.places();
+            shard = inTurn(cursor.nextShard());
+        }
+
+        private ShardId inTurn(int turn) {
+            return shards.get(Math.floorMod(turn, shards.size()));
         }
 
         CompletableFuture<Feed> fill() {
-            if (asked == places.size() || entries.size() == limit) {
-                boolean atEnd = caughtUp && asked == places.size();
-                int last = Math.floorMod(shard - 1, places.size());
-                int nextShard = FeedCursor.mustStayAt(last, places) ? last : shard;
-                String next = new FeedCursor(node.spec().clusterId(), nextShard, places).text();
+            if (asked == shards.size() || entries.size() == limit) {
+                boolean atEnd = caughtUp && asked == shards.size();
+                ShardId last = inTurn(shard.index() - 1);
+                ShardId nextShard = FeedCursor.mustStayAt(last, places) ? last : shard;
+                String next = new FeedCursor(node.spec().clusterId(), nextShard.index(), places).text();
                 return CompletableFuture.completedFuture(
                         new Feed(entries, next, atEnd, atEnd ? Instant.ofEpochMilli(watermarkMs) : null));
             }
             String place = places.get(shard);
             Page page = new Page(limit - entries.size(), place.isEmpty() ? null : place);
-            return node.ask(ShardId.ledger(shard), new EntryReads.ReadFeed(page))
+            return node.ask(shard, new EntryReads.ReadFeed(page))
                     .thenComposeAsync(
                             read -> {
                                 read.entries().forEach(entry -> entries.add(Entry.of(entry)));
-                                places.set(shard, read.nextCursor());
+                                places = places.with(shard, read.nextCursor());
                                 caughtUp &= read.caughtUp();
                                 watermarkMs = Math.min(watermarkMs, read.watermarkMs());
-                                shard = (shard + 1) % places.size();
+                                shard = inTurn(shard.index() + 1);
                                 asked++;
                                 return fill();
                             },

@@ -81,8 +81,8 @@ final class InvoiceExport {
 
     Download invoices() {
         Download download = start(INVOICE_COLUMNS);
-        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
-            long firstNumber = seal.ledgers().get(shard.index()).firstInvoiceNumber();
+        for (ShardId shard : node.shardMap().ledgerShards()) {
+            long firstNumber = seal.ledgers().get(shard).firstInvoiceNumber();
             download.add(
                     cursor -> node.ask(
                             shard,
@@ -112,7 +112,7 @@ final class InvoiceExport {
 
     Download lines() {
         Download download = start(LINE_COLUMNS);
-        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
+        for (ShardId shard : node.shardMap().ledgerShards()) {
             download.add(
                     cursor -> node.ask(shard, new InvoiceReads.ListLines(seal.period(), new Page(PAGE_ROWS, cursor))),
                     InvoiceReads.Lines::nextCursor,

@@ -131,10 +131,11 @@ public final class InvoiceRoutes {
 
     /** Fills the page from shard after shard. Shards without invoices are passed over, so no page is empty. */
     private CompletableFuture<Invoices> fill(Call call, Seal seal, InvoiceCursor at, int limit, List<Invoice> page) {
-        if (at.shard() >= seal.ledgers().size()) {
+        ShardId shard = ShardId.ledger(at.shard());
+        if (!seal.ledgers().has(shard)) {
             return CompletableFuture.completedFuture(new Invoices(page, null));
         }
-        Seal.LedgerClose close = seal.ledgers().get(at.shard());
+        Seal.LedgerClose close = seal.ledgers().get(shard);
         InvoiceCursor nextShard = new InvoiceCursor(at.period(), at.shard() + 1, null);
         if (close.invoices() == 0) {
             return fill(call, seal, nextShard, limit, page);
@@ -145,7 +146,7 @@ public final class InvoiceRoutes {
         InvoiceReads.ListInvoices read = new InvoiceReads.ListInvoices(
                 seal.period(), close.firstInvoiceNumber(), new Page(limit - page.size(), at.withinShard()));
         return node.forCall(call)
-                .ask(ShardId.ledger(at.shard()), read)
+                .ask(shard, read)
                 .thenComposeAsync(
                         found -> {
                             found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal)));

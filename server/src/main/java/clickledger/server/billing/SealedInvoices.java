@@ -15,9 +15,8 @@ public final class SealedInvoices {
     /** Fails with {@code NOT_FOUND} if the period bills the advertiser nothing. */
     public static CompletableFuture<InvoiceReads.InvoiceWithLines> read(
             NodeServices node, Seal seal, long advertiserId, Page page) {
-        long firstNumber = seal.ledgers()
-                .get(node.spec().ledgerShardOf(advertiserId).index())
-                .firstInvoiceNumber();
+        long firstNumber =
+                seal.ledgers().get(node.shardMap().ledgerShardOf(advertiserId)).firstInvoiceNumber();
         return node.askLedger(
                 advertiserId, new InvoiceReads.ReadInvoice(seal.period(), firstNumber, advertiserId, page));
     }

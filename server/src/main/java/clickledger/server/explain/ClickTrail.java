@@ -48,7 +48,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
             @Nullable Invoice invoice) {}
 
     CompletableFuture<ExplainedClick> follow(String clickId, @Nullable Long eventTimeMs) {
-        ShardId shard = node.spec().clickShardOf(clickId);
+        ShardId shard = node.shardMap().clickShardOf(clickId);
         return node.ask(shard, new ChangeReads.ReadChanges(clickId, eventTimeMs))
                 .thenCompose(found -> seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
                         .thenCompose(open -> {

@@ -9,6 +9,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Publish;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.server.counts.LedgerRoutes.Entry;
@@ -22,10 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Goes from a ledger entry, through its publish, to the clicks and verdicts that each click shard summed into it. */
@@ -100,12 +100,12 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     }
 
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
-        List<Integer> shards =
-                IntStream.range(0, publish.sources().size()).boxed().toList();
+        List<ShardId> shards = publish.sources().shards(ShardId.Kind.CLICK);
         return Futures.each(
                         shards, shard -> sum(shard, publish.sources().get(shard).fromPosition(), 0, Amounts.ZERO))
+                .thenApply(ByShard::inIdOrder)
                 .thenCompose(salts -> list(from, shard -> salts.get(shard).changes() > 0, new Filling(limit))
-                        .thenApply(listing -> explained(salts, listing)));
+                        .thenApply(listing -> explained(salts.values(), listing)));
     }
 
     /** Without the sums, which take a pass over all causes. */
@@ -113,10 +113,10 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
         return list(from, _ -> true, new Filling(limit));
     }
 
-    private CompletableFuture<Salt> sum(int shard, long position, long count, Amounts total) {
+    private CompletableFuture<Salt> sum(ShardId shard, long position, long count, Amounts total) {
         if (position >= publish.sources().get(shard).endPosition()) {
-            return CompletableFuture.completedFuture(new Salt(
-                    ShardId.click(shard).toString(), count, total.clicks(), total.voided(), total.costMicros()));
+            return CompletableFuture.completedFuture(
+                    new Salt(shard.toString(), count, total.clicks(), total.voided(), total.costMicros()));
         }
         return step(shard, position, 0)
                 .thenComposeAsync(
@@ -125,16 +125,17 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     }
 
     /** It looks for one cause more than the page takes, so that the last page has no cursor. */
-    private CompletableFuture<Listing> list(CauseCursor at, IntPredicate hasCauses, Filling page) {
-        if (at.shard() < 0 || at.shard() >= publish.sources().size()) {
+    private CompletableFuture<Listing> list(CauseCursor at, Predicate<ShardId> hasCauses, Filling page) {
+        ShardId shard = ShardId.click(at.shard());
+        if (!publish.sources().has(shard)) {
             return CompletableFuture.completedFuture(new Listing(page.causes, null));
         }
-        Publish.SourceRange range = publish.sources().get(at.shard());
+        Publish.SourceRange range = publish.sources().get(shard);
         long position = Math.max(at.position(), range.fromPosition());
-        if (position >= range.endPosition() || !hasCauses.test(at.shard())) {
+        if (position >= range.endPosition() || !hasCauses.test(shard)) {
             return list(new CauseCursor(at.shard() + 1, 0), hasCauses, page);
         }
-        return step(at.shard(), position, page.limit + 1 - page.causes.size())
+        return step(shard, position, page.limit + 1 - page.causes.size())
                 .thenComposeAsync(
                         step -> {
                             for (Change change : step.listed()) {
@@ -143,7 +144,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                                             page.causes,
                                             Cursors.encode(new CauseCursor(at.shard(), change.position()))));
                                 }
-                                page.causes.add(Cause.of(change, ShardId.click(at.shard()), caller));
+                                page.causes.add(Cause.of(change, shard, caller));
                                 page.reasonBytes += change.reasonBytes();
                             }
                             return list(new CauseCursor(at.shard(), step.nextPosition()), hasCauses, page);
@@ -151,10 +152,10 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                         RenderPool.EXECUTOR);
     }
 
-    private CompletableFuture<Causes> step(int shard, long position, int limit) {
+    private CompletableFuture<Causes> step(ShardId shard, long position, int limit) {
         return node.shards()
                 .callLeader(
-                        ShardId.click(shard),
+                        shard,
                         new ChangeReads.ReadCauses(
                                 entry, kinds, publish.sources().get(shard), position, limit, publish.turn()),
                         SCAN_TIMEOUT_MS);

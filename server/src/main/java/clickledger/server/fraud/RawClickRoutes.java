@@ -88,13 +88,14 @@ public final class RawClickRoutes {
         TimeRange range = LedgerQueries.range(call);
         ClickFilter filter =
                 new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
-        return fill(call, new ArrayList<>(), call.limit(), filter, LogCursor.of(call, node.spec()), SEARCHES_A_PAGE);
+        return fill(
+                call, new ArrayList<>(), call.limit(), filter, LogCursor.of(call, node.shardMap()), SEARCHES_A_PAGE);
     }
 
     private CompletableFuture<RawClicks> fill(
             Call call, List<RawClick> page, int limit, ClickFilter filter, LogCursor at, int searchesLeft) {
-        if (at.isEnd(node.spec()) || page.size() == limit || searchesLeft == 0) {
-            return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.spec())));
+        if (at.isEnd(node.shardMap()) || page.size() == limit || searchesLeft == 0) {
+            return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.shardMap())));
         }
         Search.SelectAttempts search = new Search.SelectAttempts(
                 filter, at.position(), Long.MAX_VALUE, limit - page.size(), node.allows(FormatGate.VOID_STATES));

@@ -4,6 +4,7 @@ import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -36,6 +37,10 @@ public record NodeServices(
     /** Long enough to ride out an election. */
     public static final long READ_TIMEOUT_MS = 4_000;
 
+    public ShardMap shardMap() {
+        return spec.initialMap();
+    }
+
     public int self() {
         return transport.self();
     }
@@ -66,6 +71,6 @@ public record NodeServices(
     }
 
     public <R> CompletableFuture<R> askLedger(long advertiserId, Request<R> request) {
-        return ask(spec.ledgerShardOf(advertiserId), request);
+        return ask(shardMap().ledgerShardOf(advertiserId), request);
     }
 }

@@ -46,8 +46,8 @@ final class ClickReader extends ItemReader<ClickPart> {
     }
 
     @Override
-    int partition() {
-        return Partitions.ofClickId(clickId.array(), clickId.offset(), clickId.length());
+    long key() {
+        return Partitions.keyOfClickId(clickId.array(), clickId.offset(), clickId.length());
     }
 
     @Override

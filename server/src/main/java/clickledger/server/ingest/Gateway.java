@@ -2,6 +2,7 @@ package clickledger.server.ingest;
 
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Id;
@@ -60,8 +61,9 @@ public final class Gateway {
 
     public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
         currency = spec.currency();
-        clicks = new ClickLanes(() -> new Intake<>(spec, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false));
-        verdicts = new Intake<>(spec, shards, VerdictPart::join, USUAL_VERDICTS_PER_SHARD, true);
+        ShardMap map = spec.initialMap();
+        clicks = new ClickLanes(() -> new Intake<>(map, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false));
+        verdicts = new Intake<>(map, shards, VerdictPart::join, USUAL_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
         transport.serve(
@@ -71,7 +73,8 @@ public final class Gateway {
 
     /** How often a busy node sends to the click shards. Each gets a message each time, so more shards take longer beats. */
     public static long beatMs(ClusterSpec spec) {
-        return Math.clamp(spec.clickShards() / SHARDS_PER_BEAT_MS, SHORTEST_BEAT_MS, LONGEST_BEAT_MS);
+        return Math.clamp(
+                spec.initialMap().clickShards().size() / SHARDS_PER_BEAT_MS, SHORTEST_BEAT_MS, LONGEST_BEAT_MS);
     }
 
     public List<Route> routes() {

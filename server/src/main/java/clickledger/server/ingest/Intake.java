@@ -1,9 +1,8 @@
 package clickledger.server.ingest;
 
 import clickledger.core.clicks.Stored;
-import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
@@ -18,6 +17,7 @@ import java.util.function.Function;
 final class Intake<P extends Part> {
     private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private final ShardMap map;
     private final List<ShardQueue<P>> queues;
     private final RequestCoalescer<P> coalescer;
     private final boolean countsPending;
@@ -25,13 +25,14 @@ final class Intake<P extends Part> {
     private volatile long refusedNs = System.nanoTime() - RECENT_NS;
 
     Intake(
-            ClusterSpec spec,
+            ShardMap map,
             Shards shards,
             Function<List<P>, Request<Stored>> join,
             int usualItemsPerShard,
             boolean countsPending) {
         this.countsPending = countsPending;
-        queues = spec.shards(ShardId.Kind.CLICK).stream()
+        this.map = map;
+        queues = map.clickShards().stream()
                 .map(shard -> new ShardQueue<>(shards, shard, join, usualItemsPerShard))
                 .toList();
         coalescer = new RequestCoalescer<>(queues);
@@ -59,8 +60,7 @@ final class Intake<P extends Part> {
     CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
-        ParsedBatch<P> batch =
-                new ParsedBatch<>(reader, queues.size(), call.body().length());
+        ParsedBatch<P> batch = new ParsedBatch<>(reader, map, call.body().length());
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
         Results results = new Results(batch.parts().size(), batch.invalid());

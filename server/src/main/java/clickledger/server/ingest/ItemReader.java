@@ -25,8 +25,8 @@ abstract class ItemReader<P extends Part> {
     /** Takes the value for the field with that number, or throws a {@link Problem}. */
     abstract void readField(int field, String name, JsonValue json, FieldReader values);
 
-    /** The click partition of the item that was read last. */
-    abstract int partition();
+    /** The routing key of the item that was read last. */
+    abstract long key();
 
     abstract P newPart(int expectedBytes);
 

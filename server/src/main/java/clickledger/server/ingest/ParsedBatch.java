@@ -1,7 +1,7 @@
 package clickledger.server.ingest;
 
 import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.model.Partitions;
+import clickledger.core.model.ShardMap;
 import clickledger.server.http.Problem;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
@@ -21,6 +21,7 @@ final class ParsedBatch<P extends Part> {
     private static final int SPARE_BYTES = 64;
 
     private final ItemReader<P> reader;
+    private final ShardMap map;
     private final int expectedPartBytes;
     private final List<@Nullable P> openParts;
     private final List<Routed<P>> parts = new ArrayList<>();
@@ -28,13 +29,15 @@ final class ParsedBatch<P extends Part> {
     private int items;
 
     /**
-     * A part and the index of its click shard.
+     * A part and the id of its click shard.
      *
      * @param before the request's part for that shard that was full
      */
     record Routed<P>(int shard, P part, @Nullable P before) {}
 
-    ParsedBatch(ItemReader<P> reader, int shards, int bodyBytes) {
+    ParsedBatch(ItemReader<P> reader, ShardMap map, int bodyBytes) {
+        this.map = map;
+        int shards = map.clickShards().size();
         this.reader = reader;
         expectedPartBytes = Math.min(MAX_EXPECTED_BYTES, bodyBytes / JSON_BYTES_PER_ROW_BYTE / shards) + SPARE_BYTES;
         openParts = new ArrayList<>(Collections.nCopies(shards, null));
@@ -50,7 +53,7 @@ final class ParsedBatch<P extends Part> {
             throw Problem.tooLarge("the request has more than the limit of " + MAX_ITEMS + " items");
         }
         if (fault == null) {
-            reader.addTo(partFor(Partitions.shardOf(reader.partition(), openParts.size())), items);
+            reader.addTo(partFor(map.clickShardOfKey(reader.key()).index()), items);
         } else {
             invalid.add(ItemResult.invalid(items, fault));
         }

@@ -112,8 +112,8 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     }
 
     @Override
-    int partition() {
-        return Partitions.ofClickId(clickId.array(), clickId.offset(), clickId.length());
+    long key() {
+        return Partitions.keyOfClickId(clickId.array(), clickId.offset(), clickId.length());
     }
 
     @Override

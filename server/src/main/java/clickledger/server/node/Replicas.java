@@ -62,7 +62,7 @@ public final class Replicas {
         try {
             Roster roster = RosterCopy.read(config);
             return Math.ceilDiv(
-                    config.spec().clickShards() * roster.replicas(),
+                    config.spec().initialMap().clickShards().size() * roster.replicas(),
                     roster.seats().size());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

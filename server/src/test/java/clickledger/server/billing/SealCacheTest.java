@@ -2,6 +2,7 @@ package clickledger.server.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -61,7 +62,22 @@ class SealCacheTest {
 
     private static PeriodStatus sealed(String hash) {
         Seal seal = new Seal(
-                "test", DAY, "USD", 0, 0, 0, 0, BigInteger.ZERO, null, List.of(), List.of(), "", hash, 2, null, true);
+                "test",
+                DAY,
+                "USD",
+                0,
+                0,
+                0,
+                0,
+                BigInteger.ZERO,
+                null,
+                ByShard.none(),
+                ByShard.none(),
+                "",
+                hash,
+                2,
+                null,
+                true);
         return new PeriodStatus(DAY, PeriodStatus.State.SEALED, List.of(), seal);
     }
 

@@ -51,7 +51,7 @@ class GatewayTest {
     static Stream<String> idsOn(int shard, String prefix) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> prefix + i)
-                .filter(id -> FakeCluster.SPEC.clickShardOf(id).index() == shard);
+                .filter(id -> FakeCluster.SPEC.initialMap().clickShardOf(id).index() == shard);
     }
 
     private static String array(Stream<String> ids) {

@@ -3,6 +3,7 @@ package clickledger.server.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
@@ -139,8 +140,8 @@ class ItemScannerTest {
 
         ParsedBatch<?> newBatch() {
             return verdicts
-                    ? new ParsedBatch<>(new VerdictReader("test"), 3, 0)
-                    : new ParsedBatch<>(new ClickReader("USD"), 3, 0);
+                    ? new ParsedBatch<>(new VerdictReader("test"), ShardMap.initial(3, 1), 0)
+                    : new ParsedBatch<>(new ClickReader("USD"), ShardMap.initial(3, 1), 0);
         }
 
         boolean isScanned(byte[] bytes) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.TestClient;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
     }
 
     static Parsed of(byte[] body, BodyFormat format) {
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), 3, body.length);
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), ShardMap.initial(3, 1), body.length);
         // A body's array may be longer than it, and hold the rest of an earlier one.
         byte[] stale = ("]\n" + TestClient.click("stale")).getBytes(UTF_8);
         byte[] array = Arrays.copyOf(body, body.length + stale.length);

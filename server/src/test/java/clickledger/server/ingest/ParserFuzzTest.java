@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
@@ -74,7 +75,7 @@ class ParserFuzzTest {
                 """.getBytes(UTF_8);
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
-            ParsedBatch<VerdictPart> batch = new ParsedBatch<>(new VerdictReader("test"), 3, 0);
+            ParsedBatch<VerdictPart> batch = new ParsedBatch<>(new VerdictReader("test"), ShardMap.initial(3, 1), 0);
             try {
                 BatchParser.parse(
                         Bytes.of(Mutator.damage(sound, random)),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.FakeCluster;
@@ -32,7 +33,7 @@ class RequestCoalescerTest {
         }
 
         void read(String id) {
-            ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), 1, 0);
+            ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), ShardMap.initial(1, 1), 0);
             BatchParser.parse(Bytes.of(click(id).getBytes(UTF_8)), BodyFormat.JSON, batch);
             batch.parts().getFirst().part().reportTo(new Results(1, List.of()));
             coalescer.add(batch.parts(), this);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Bytes;
@@ -47,7 +48,7 @@ class ShardQueueTest {
     }
 
     private void sendOne() {
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), 1, 0);
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), ShardMap.initial(1, 1), 0);
         BatchParser.parse(Bytes.of(click("c").getBytes(UTF_8)), BodyFormat.JSON, batch);
         ClickPart part = batch.parts().getFirst().part();
         part.reportTo(new Results(1, List.of()));

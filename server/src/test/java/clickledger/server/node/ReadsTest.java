@@ -17,6 +17,7 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
@@ -89,7 +90,22 @@ class ReadsTest {
         }
         Reconciliation recount = new Reconciliation(50, 2, 6, 3, 1, 0, HUGE, 41, HUGE, 4, 41, HUGE, 5, 0, HUGE);
         Seal seal = new Seal(
-                "test", DAY, "USD", 0, 0, 0, 41, HUGE, recount, List.of(), ledgers, "00", "ab", 1, List.of(), false);
+                "test",
+                DAY,
+                "USD",
+                0,
+                0,
+                0,
+                41,
+                HUGE,
+                recount,
+                ByShard.none(),
+                ByShard.inIdOrder(ledgers),
+                "00",
+                "ab",
+                1,
+                List.of(),
+                false);
         cluster.on(GetPeriod.class, (_, read) -> {
             if (read.period() < DAY || read.period() > DAY + 1) {
                 throw new Refusal(Refusal.Code.NOT_FOUND, "no such period");
@@ -316,7 +332,8 @@ class ReadsTest {
         cluster.on(GetClusterTime.class, (_, _) -> new GetClusterTime.Now(NOW_MS));
         cluster.on(
                 CountReads.ReadStatus.class,
-                (shard, _) -> new CountReads.Status(NOW_MS - shard.index() % 2, List.of(), 0, 0, 0, 0, 0, 0, 0, 0));
+                (shard, _) ->
+                        new CountReads.Status(NOW_MS - shard.index() % 2, ByShard.none(), 0, 0, 0, 0, 0, 0, 0, 0));
         JsonNode status = get("/v1/status", "/v1/status").json();
         assertThat(status.get("now").stringValue()).isEqualTo("2027-01-05T12:00:00Z");
         assertThat(status.get("watermark").stringValue()).isEqualTo("2027-01-05T11:59:59.999Z");

@@ -174,8 +174,9 @@ class LedgerPropertyTest {
                                     entry.advertiserId(), entry.adId(), entry.minute(), entry.revision()))
                             .entry())
                     .isEqualTo(entry);
-            List<Publish.SourceRange> ranges =
-                    shard.call(new EntryReads.ReadPublish(entry.publish())).sources();
+            List<Publish.SourceRange> ranges = shard.call(new EntryReads.ReadPublish(entry.publish()))
+                    .sources()
+                    .values();
             for (int source = 0; source < ranges.size(); source++) {
                 Publish.SourceRange range = ranges.get(source);
                 if (range.fromPosition() < range.endPosition()) {

@@ -27,6 +27,7 @@ import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -185,7 +186,7 @@ class LedgerReplicaTest {
     @Test
     void aPublishThatTheLastReleaseLoggedStillNetsThem() {
         byte[] deltas = Delta.pack(List.of(CLICK, CLICK.as(DeltaRows.VOID, DAY), CLICK.as(DeltaRows.REINSTATE, DAY)));
-        Draft netting = new Draft(1, NOON_MS, NOON_MS, List.of(), DAY, List.of(deltas), true, 0, List.of(), 0);
+        Draft netting = new Draft(1, NOON_MS, NOON_MS, ByShard.none(), DAY, List.of(deltas), true, 0, List.of(), 0);
 
         assertThat(Publisher.publish(
                                 shard,
@@ -337,7 +338,7 @@ class LedgerReplicaTest {
     void aPublishNamesWhatItWasSummedFrom() {
         send(NOON_MS + 10);
         send(NOON_MS + 20, CLICK);
-        assertThat(shard.call(new EntryReads.ReadPublish(1)).sources())
+        assertThat(shard.call(new EntryReads.ReadPublish(1)).sources().values())
                 .containsExactly(new Publish.SourceRange(100, 200, NOON_MS + 10, NOON_MS + 20));
         assertThat(refusalOf(new EntryReads.ReadPublish(2))).isEqualTo(Refusal.Code.NOT_FOUND);
     }

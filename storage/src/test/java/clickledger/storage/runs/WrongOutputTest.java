@@ -21,6 +21,7 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Refusal;
 import java.lang.reflect.Proxy;
@@ -204,7 +205,7 @@ class WrongOutputTest {
                         entry.setWindow(17, ad, MINUTE);
                         packer.add(entry);
                     }
-                    return packer.finish(new Publish(publish, 0, 0, List.of(), List.of(), 0, List.of(), 0));
+                    return packer.finish(new Publish(publish, 0, 0, ByShard.none(), List.of(), 0, List.of(), 0));
                 })
                 .toList();
         // The row is its cursor's own, and the next is decoded from it.

@@ -17,6 +17,7 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
@@ -99,14 +100,21 @@ final class BilledDays {
         int period = past.period(day);
         Sealing.PartitionSums sums = ledger.ask(new Sealing.SumPartitions(period));
         Sealing.ClosedPeriod closed = ledger.ask(new Sealing.ClosePeriod(period, 0));
-        long firstNumber = Seals.firstInvoiceNumbers(List.of(closed), previous).getFirst();
+        long firstNumber = Seals.firstInvoiceNumbers(ByShard.inIdOrder(List.of(closed)), previous)
+                .get(ShardId.ledger(0));
         Sealing.HashedPeriod hashed = ledger.ask(new Sealing.HashPeriod(period, firstNumber));
         long cutPosition = past.firstPosition(past.firstSegment(day + 1));
         Seal.ArchiveCut noFiles = new Seal.ArchiveCut(
                 cutPosition, 0, "0".repeat(64), List.of(), List.of(), cutPosition, 0L, List.of(), null);
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
-        previous =
-                Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous, FormatVersion.newest());
+        previous = Seals.of(
+                spec,
+                period,
+                ByShard.inIdOrder(List.of(recount)),
+                ByShard.inIdOrder(List.of(hashed)),
+                List.of(),
+                previous,
+                FormatVersion.newest());
         control.apply(new ControlContext.Entry("periods", previous));
     }
 

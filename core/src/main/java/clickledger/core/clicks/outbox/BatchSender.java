@@ -50,8 +50,8 @@ final class BatchSender {
         this.ledgerShard = ledgerShard;
         this.lane = lane;
         this.closed = closed;
-        earlyBytes =
-                Math.clamp(EARLY_BYTES_OF_ALL_LANES / context.spec().ledgerShards(), MIN_EARLY_BYTES, MAX_EARLY_BYTES);
+        earlyBytes = Math.clamp(
+                EARLY_BYTES_OF_ALL_LANES / context.shardMap().ledgerShards().size(), MIN_EARLY_BYTES, MAX_EARLY_BYTES);
     }
 
     void lead(boolean nowLeading) {

@@ -42,7 +42,7 @@ final class Lane {
         inlineBytes = Math.min(
                         MAX_INLINE_BYTES,
                         Math.max(64L << 10, 4L * context.spec().segmentRows()))
-                / context.spec().ledgerShards();
+                / context.shardMap().ledgerShards().size();
         delivered = state.delivered();
         spilled = new ArrayDeque<>(state.spilled());
         spilled.forEach(file -> bytes += file.file().sizeBytes());

@@ -3,11 +3,11 @@ package clickledger.core.clicks.outbox;
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,22 +19,24 @@ import java.util.stream.Collectors;
  */
 public final class Outbox {
     /** The outbox, for a checkpoint. */
-    public record State(List<Lane.State> lanes) {
-        public static State empty(int ledgerShards) {
+    public record State(ByShard<Lane.State> lanes) {
+        public static State empty(List<ShardId> ledgerShards) {
             return after(0, ledgerShards);
         }
 
         /** Every ledger shard has all batches up to that one. */
-        public static State after(long batch, int ledgerShards) {
-            return new State(Collections.nCopies(ledgerShards, new Lane.State(batch, List.of(), List.of())));
+        public static State after(long batch, List<ShardId> ledgerShards) {
+            return new State(ByShard.of(ledgerShards, _ -> new Lane.State(batch, List.of(), List.of())));
         }
 
-        public List<Long> delivered() {
-            return lanes.stream().map(Lane.State::delivered).toList();
+        public ByShard<Long> delivered() {
+            return lanes.map(Lane.State::delivered);
         }
 
         public List<FileRef> files() {
-            return lanes.stream().flatMap(lane -> lane.files().stream()).toList();
+            return lanes.values().stream()
+                    .flatMap(lane -> lane.files().stream())
+                    .toList();
         }
     }
 
@@ -51,9 +53,9 @@ public final class Outbox {
         this.context = context;
         closed = new ClosedBatches(context);
         throughMs = context.spec().createdAtMs();
-        for (int i = 0; i < state.lanes().size(); i++) {
-            lanes.add(new Lane(context, i, state.lanes().get(i)));
-            senders.add(new BatchSender(context, ShardId.ledger(i), lanes.get(i), closed));
+        for (ShardId ledger : state.lanes().shards(ShardId.Kind.LEDGER)) {
+            lanes.add(new Lane(context, ledger.index(), state.lanes().get(ledger)));
+            senders.add(new BatchSender(context, ledger, lanes.getLast(), closed));
         }
     }
 
@@ -134,8 +136,7 @@ public final class Outbox {
         List<CompletableFuture<Lane.State>> saves =
                 lanes.stream().map(lane -> lane.save(lastBatch)).toList();
         return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ ->
-                        new State(saves.stream().map(CompletableFuture::join).toList()));
+                .thenApply(_ -> new State(ByShard.inIdOrder(saves).map(CompletableFuture::join)));
     }
 
     /** Deletes the files that the latest save, now durable, doesn't name. */

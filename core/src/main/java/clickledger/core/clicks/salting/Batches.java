@@ -47,7 +47,7 @@ public final class Batches {
         this.heavyHitters = heavyHitters;
         this.onBatch = onBatch;
         open = new OpenBatch(spec, OpenBatch.SLOT_BITS);
-        later = new LaterTurns(spec.ledgerShards());
+        later = new LaterTurns(spec.initialMap());
     }
 
     /** Says whether the next changes come from a log of 0.2.0. That may change only while the open batch is empty. */

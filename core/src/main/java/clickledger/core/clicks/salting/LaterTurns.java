@@ -2,7 +2,7 @@ package clickledger.core.clicks.salting;
 
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
-import clickledger.core.model.Partitions;
+import clickledger.core.model.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,19 +14,18 @@ final class LaterTurns {
     private static final int MAX_CHANGES = 4096;
 
     private final List<SortedMap<Long, ByteWriter>> parts = new ArrayList<>();
+    private final ShardMap map;
     private int changes;
 
-    LaterTurns(int ledgerShards) {
-        for (int i = 0; i < ledgerShards; i++) {
-            parts.add(new TreeMap<>());
-        }
+    LaterTurns(ShardMap map) {
+        this.map = map;
+        map.ledgerShards().forEach(_ -> parts.add(new TreeMap<>()));
     }
 
     /** Where to pack one more change. */
     ByteWriter rowsFor(long advertiserId, long turn) {
         changes++;
-        return parts.get(Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), parts.size()))
-                .computeIfAbsent(turn, _ -> new ByteWriter(32));
+        return parts.get(map.ledgerShardOf(advertiserId).index()).computeIfAbsent(turn, _ -> new ByteWriter(32));
     }
 
     boolean isFull() {

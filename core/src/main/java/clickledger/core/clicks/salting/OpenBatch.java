@@ -5,7 +5,7 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Sums;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Partitions;
+import clickledger.core.model.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +28,7 @@ final class OpenBatch {
 
     private final ClusterSpec.Salting salting;
     private final PartialCounts partials = new PartialCounts();
+    private final ShardMap map;
     private final ByteWriter[] parts;
 
     private final RecentSums recent;
@@ -41,7 +42,8 @@ final class OpenBatch {
         // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
         int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
         recent = new RecentSums(Math.clamp(segmentBits - 3, 1, maxSlotBits), this::append);
-        parts = new ByteWriter[spec.ledgerShards()];
+        map = spec.initialMap();
+        parts = new ByteWriter[map.ledgerShards().size()];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = new ByteWriter(64);
         }
@@ -88,7 +90,7 @@ final class OpenBatch {
     }
 
     private void append(long advertiserId, long adId, long slice, long count, long costMicros) {
-        ByteWriter part = parts[Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), parts.length)];
+        ByteWriter part = parts[map.ledgerShardOf(advertiserId).index()];
         DeltaRows.append(
                 part,
                 advertiserId,

@@ -2,6 +2,7 @@ package clickledger.core.ledger.publish;
 
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Publish.SourceRange;
+import clickledger.core.model.ByShard;
 import java.util.List;
 
 /**
@@ -16,7 +17,7 @@ public record Draft(
         long number,
         long watermarkMs,
         long recordedAtMs,
-        List<SourceRange> sources,
+        ByShard<SourceRange> sources,
         int period,
         List<byte[]> deltas,
         boolean netsVerdicts,

@@ -8,6 +8,7 @@ import static clickledger.core.ledger.Sums.SLICE;
 
 import clickledger.core.ledger.Sums;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.KeyRange;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.ShardId;
 
@@ -17,12 +18,11 @@ import clickledger.core.replica.ShardId;
  *
  * @param lastPeriod the latest that they can be billed to
  */
-public record PossibleDeltas(int shard, int shards, int lastPeriod) {
+public record PossibleDeltas(KeyRange keys, int lastPeriod) {
     /** A click may be a little early, and so belong to the next day. */
     public static PossibleDeltas of(ClusterSpec spec, ShardId shard, Draft draft) {
         return new PossibleDeltas(
-                shard.index(),
-                spec.ledgerShards(),
+                spec.initialMap().rangeOf(shard),
                 Math.max(draft.period(), spec.calendar().periodOf(draft.recordedAtMs()) + 1));
     }
 
@@ -35,6 +35,6 @@ public record PossibleDeltas(int shard, int shards, int lastPeriod) {
                 && (sums[at + COUNT] | sums[at + COST]) >= 0
                 && Sums.minuteOf(slice) > 0
                 && Sums.periodOf(slice) <= lastPeriod
-                && Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), shards) == shard;
+                && keys.contains(Partitions.keyOfAdvertiser(advertiserId));
     }
 }

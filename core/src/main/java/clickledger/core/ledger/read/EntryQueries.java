@@ -16,7 +16,9 @@ import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -103,11 +105,12 @@ public final class EntryQueries {
     }
 
     public static EntriesAt entriesAt(View view, ReadEntriesAt request) {
-        long first = firstPublish(view, 1, number -> endPosition(view, number, request.source()) > request.position());
+        long first = firstPublish(
+                view, 1, number -> endPosition(view, number, ShardId.click(request.source())) > request.position());
         if (first > view.lastPublish()) {
             return new EntriesAt(false, List.of());
         }
-        List<Publish.SourceRange> sources = publish(view, first).sources();
+        ByShard<Publish.SourceRange> sources = publish(view, first).sources();
         Predicate<Publish> isBeside = other -> other.sources().equals(sources);
         long found = firstPublish(view, first, number -> {
             Publish other = publish(view, number);
@@ -137,10 +140,10 @@ public final class EntryQueries {
     }
 
     /** How far a source was published with this publish. One of adjustments takes nothing from any source. */
-    private static long endPosition(View view, long publish, int source) {
+    private static long endPosition(View view, long publish, ShardId source) {
         for (long number = publish; number >= 1; number--) {
-            List<Publish.SourceRange> sources = publish(view, number).sources();
-            if (!sources.isEmpty()) {
+            ByShard<Publish.SourceRange> sources = publish(view, number).sources();
+            if (sources.has(source)) {
                 return sources.get(source).endPosition();
             }
         }

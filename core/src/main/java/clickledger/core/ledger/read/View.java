@@ -71,7 +71,7 @@ public record View(List<Run> runs, long watermarkMs) {
     private long emptyThroughMs() {
         return runs.isEmpty()
                 ? watermarkMs
-                : runs.getFirst().publish(1).sources().stream()
+                : runs.getFirst().publish(1).sources().values().stream()
                         .mapToLong(Publish.SourceRange::fromMs)
                         .min()
                         .orElse(watermarkMs);

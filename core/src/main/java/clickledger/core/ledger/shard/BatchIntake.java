@@ -6,11 +6,15 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.shard.LedgerCommand.SourcedBatch;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,8 +47,10 @@ final class BatchIntake {
     private final PublishPace pace;
     private final LedgerWriter writer;
     private final List<Delivery> waiting = new ArrayList<>();
-    private final int[] waitingBySource;
-    private int sourcesWaiting;
+
+    /** Only of the sources that have any. */
+    private final Map<ShardId, Integer> waitingBySource = new HashMap<>();
+
     private long waitingBytes;
     private boolean inFlight;
     private boolean lingering;
@@ -52,6 +58,10 @@ final class BatchIntake {
     private long proposals;
 
     private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {
+        ShardId source() {
+            return ShardId.click(request.source());
+        }
+
         long bytes() {
             return request.batches().stream().mapToLong(DeltaBatch::bytes).sum();
         }
@@ -63,23 +73,23 @@ final class BatchIntake {
         this.positions = positions;
         this.pace = pace;
         this.writer = writer;
-        waitingBySource = new int[context.spec().clickShards()];
         watchSilence();
     }
 
     CompletableFuture<Applied> deliver(DeliverBatches request) {
-        int source = request.source();
-        if (source < 0 || source >= context.spec().clickShards()) {
-            throw new Refusal(Refusal.Code.INVALID, "there is no click shard " + source);
+        ShardId source = ShardId.click(request.source());
+        if (!positions.sources().has(source)) {
+            throw new Refusal(Refusal.Code.INVALID, "there is no click shard " + source.index());
         }
         if (request.batches().stream().anyMatch(batch -> batch.bytes() > DeltaBatch.MAX_ROW_BYTES)) {
-            throw new Refusal(Refusal.Code.INVALID, "a batch of click shard " + source + " is too large for the log");
+            throw new Refusal(
+                    Refusal.Code.INVALID, "a batch of click shard " + source.index() + " is too large for the log");
         }
         if (request.batches().isEmpty()
                 || isKnown(positions.source(source), request.batches().getLast())) {
             return CompletableFuture.completedFuture(applied(source));
         }
-        if (waitingBySource[source] >= MAX_WAITING_PER_SOURCE) {
+        if (waitingBySource.getOrDefault(source, 0) >= MAX_WAITING_PER_SOURCE) {
             throw new Refusal(Refusal.Code.OVERLOADED, context.shard() + " is behind with earlier batches");
         }
         Delivery delivery = new Delivery(request, context.loop().elapsedMs(), new CompletableFuture<>());
@@ -101,14 +111,12 @@ final class BatchIntake {
     }
 
     private void count(Delivery delivery, int change) {
-        int source = delivery.request().source();
-        sourcesWaiting -= Integer.signum(waitingBySource[source]);
-        waitingBySource[source] += change;
-        sourcesWaiting += Integer.signum(waitingBySource[source]);
+        waitingBySource.merge(delivery.source(), change, Integer::sum);
+        waitingBySource.remove(delivery.source(), 0);
         waitingBytes += change * delivery.bytes();
     }
 
-    private Applied applied(int source) {
+    private Applied applied(ShardId source) {
         return new Applied(
                 positions.lastBatch(source), pace.pauseMs(context.loop().elapsedMs()));
     }
@@ -123,7 +131,9 @@ final class BatchIntake {
                 waitingBytes >= EARLY_BYTES && pace.pauseMs(context.loop().elapsedMs()) > 0;
         if (writer.lags()) {
             linger(lingerMs);
-        } else if (leftMs <= 0 || early || sourcesWaiting == waitingBySource.length) {
+        } else if (leftMs <= 0
+                || early
+                || waitingBySource.size() == positions.sources().values().size()) {
             propose();
         } else {
             linger(leftMs);
@@ -153,7 +163,7 @@ final class BatchIntake {
     }
 
     private void propose() {
-        List<SourcePosition> reached = new ArrayList<>(positions.sources());
+        ByShard<SourcePosition> reached = positions.sources();
         List<SourcedBatch> batches = new ArrayList<>();
         List<Delivery> taken = new ArrayList<>();
         long rowBytes = 0;
@@ -161,7 +171,7 @@ final class BatchIntake {
         boolean full = false;
         while (!full && !waiting.isEmpty()) {
             taken.add(waiting.removeFirst());
-            int source = taken.getLast().request().source();
+            ShardId source = taken.getLast().source();
             for (DeltaBatch batch : taken.getLast().request().batches()) {
                 if (isKnown(reached.get(source), batch)
                         || batch.number() > reached.get(source).batch() + 1) {
@@ -172,8 +182,8 @@ final class BatchIntake {
                     full = true;
                     break;
                 }
-                batches.add(new SourcedBatch(source, batch));
-                reached.set(source, Positions.after(reached.get(source), batch));
+                batches.add(new SourcedBatch(source.index(), batch));
+                reached = reached.with(source, Positions.after(reached.get(source), batch));
                 rowBytes += batch.bytes();
                 turns += batch.laterTurns().size();
             }
@@ -195,7 +205,7 @@ final class BatchIntake {
             inFlight = false;
             for (Delivery delivery : taken) {
                 if (failure == null) {
-                    delivery.answer().complete(applied(delivery.request().source()));
+                    delivery.answer().complete(applied(delivery.source()));
                 } else {
                     delivery.answer().completeExceptionally(Refusal.of(failure));
                 }

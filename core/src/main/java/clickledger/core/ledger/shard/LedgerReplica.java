@@ -11,6 +11,7 @@ import clickledger.core.ledger.shard.LedgerCommand.Correct;
 import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
@@ -74,7 +75,7 @@ public final class LedgerReplica implements Replica {
     }
 
     /** How far a checkpoint has applied each click shard's batches. */
-    public static List<SourcePosition> sources(ClusterSpec spec, Checkpoint checkpoint) {
+    public static ByShard<SourcePosition> sources(ClusterSpec spec, Checkpoint checkpoint) {
         return LedgerCheckpoint.of(spec, checkpoint).positions().sources();
     }
 

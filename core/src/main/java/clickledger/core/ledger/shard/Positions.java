@@ -6,9 +6,10 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.Publish.SourceRange;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.publish.Draft;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,9 +20,9 @@ import java.util.TreeMap;
  */
 final class Positions {
     private final ClusterSpec spec;
-    private final List<SourcePosition> sources;
     private final SortedMap<Integer, Long> adjustments;
-    private List<SourcePosition> published;
+    private ByShard<SourcePosition> sources;
+    private ByShard<SourcePosition> published;
     private List<byte[]> unsummed = new ArrayList<>();
     private final SortedMap<Long, List<byte[]>> laterTurns = new TreeMap<>();
     private boolean hasFirstTurn;
@@ -36,7 +37,7 @@ final class Positions {
 
     /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
     record Saved(
-            List<SourcePosition> sources,
+            ByShard<SourcePosition> sources,
             long appliedBytes,
             long publishes,
             int closedThrough,
@@ -46,14 +47,19 @@ final class Positions {
         static Saved initial(ClusterSpec spec) {
             SourcePosition start = new SourcePosition(0, spec.createdAtMs(), 0);
             return new Saved(
-                    Collections.nCopies(spec.clickShards(), start), 0, 0, spec.firstPeriod() - 1, new TreeMap<>(), 0);
+                    ByShard.of(spec.initialMap().clickShards(), _ -> start),
+                    0,
+                    0,
+                    spec.firstPeriod() - 1,
+                    new TreeMap<>(),
+                    0);
         }
     }
 
     Positions(ClusterSpec spec, Saved saved) {
         this.spec = spec;
-        sources = new ArrayList<>(saved.sources());
-        published = List.copyOf(sources);
+        sources = saved.sources();
+        published = sources;
         adjustments = new TreeMap<>(saved.adjustments());
         appliedBytes = saved.appliedBytes();
         publishes = saved.publishes();
@@ -73,17 +79,17 @@ final class Positions {
     void apply(LedgerCommand.Gather gather) {
         netsVerdicts = !gather.splitsVerdicts();
         for (LedgerCommand.SourcedBatch sourced : gather.batches()) {
-            apply(sourced.source(), sourced.batch());
+            apply(ShardId.click(sourced.source()), sourced.batch());
         }
     }
 
     /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. The source sends a spoilt one again. */
-    private void apply(int source, DeltaBatch batch) {
+    private void apply(ShardId source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
         if (batch.failsItsCheck() || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
             return;
         }
-        sources.set(source, after(position, batch));
+        sources = sources.with(source, after(position, batch));
         if (batch.rows().length > 0) {
             unsummed.add(batch.rows());
             unsummedBytes += batch.rows().length;
@@ -109,13 +115,12 @@ final class Positions {
     /** Moves the watermark, and hands over the pending deltas, as one draft for each turn that has any. */
     List<Draft> publish() {
         watermarkMs = lowestThroughMs(sources);
-        List<SourceRange> ranges = new ArrayList<>();
-        for (int source = 0; source < sources.size(); source++) {
+        ByShard<SourceRange> ranges = ByShard.of(sources.shards(ShardId.Kind.CLICK), source -> {
             SourcePosition from = published.get(source);
             SourcePosition to = sources.get(source);
-            ranges.add(new SourceRange(from.endPosition(), to.endPosition(), from.throughMs(), to.throughMs()));
-        }
-        published = List.copyOf(sources);
+            return new SourceRange(from.endPosition(), to.endPosition(), from.throughMs(), to.throughMs());
+        });
+        published = sources;
         List<Draft> drafts = new ArrayList<>();
         if (hasFirstTurn) {
             drafts.add(draft(ranges, takeUnsummed(), 0));
@@ -127,7 +132,7 @@ final class Positions {
         return drafts;
     }
 
-    private Draft draft(List<SourceRange> ranges, List<byte[]> deltas, long turn) {
+    private Draft draft(ByShard<SourceRange> ranges, List<byte[]> deltas, long turn) {
         return new Draft(
                 ++publishes,
                 watermarkMs,
@@ -156,7 +161,7 @@ final class Positions {
     Draft adjust(int period, int round, List<Adjustment> added) {
         adjustments.merge(period, (long) added.size(), Long::sum);
         return new Draft(
-                ++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), false, round, added, 0);
+                ++publishes, watermarkMs, recordedAtMs(), ByShard.none(), period, List.of(), false, round, added, 0);
     }
 
     /** Whether the period is open, drained, and has had exactly so many adjustments. */
@@ -190,15 +195,15 @@ final class Positions {
         return adjustments.getOrDefault(period, 0L);
     }
 
-    List<SourcePosition> sources() {
-        return List.copyOf(sources);
+    ByShard<SourcePosition> sources() {
+        return sources;
     }
 
-    SourcePosition source(int source) {
+    SourcePosition source(ShardId source) {
         return sources.get(source);
     }
 
-    long lastBatch(int source) {
+    long lastBatch(ShardId source) {
         return sources.get(source).batch();
     }
 
@@ -230,12 +235,18 @@ final class Positions {
         return closedThrough;
     }
 
-    static long lowestThroughMs(List<SourcePosition> positions) {
-        return positions.stream().mapToLong(SourcePosition::throughMs).min().orElseThrow();
+    static long lowestThroughMs(ByShard<SourcePosition> positions) {
+        return positions.values().stream()
+                .mapToLong(SourcePosition::throughMs)
+                .min()
+                .orElseThrow();
     }
 
     /** The newest stamp of any source. No source goes back, so neither does this. */
     private long recordedAtMs() {
-        return sources.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow();
+        return sources.values().stream()
+                .mapToLong(SourcePosition::throughMs)
+                .max()
+                .orElseThrow();
     }
 }

@@ -4,8 +4,8 @@ import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.publish.PendingSums.Load;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
-import java.util.List;
 
 /**
  * The leader's choice of when to publish. Waiting longer coalesces more deltas into each entry, and costs freshness.
@@ -45,7 +45,7 @@ final class PublishPace {
     private long missedMs = Long.MAX_VALUE;
 
     /** What a publish would take: the pending deltas, and how far each source would be. */
-    record Prospect(long pendingBytes, Load summed, List<SourcePosition> reached) {
+    record Prospect(long pendingBytes, Load summed, ByShard<SourcePosition> reached) {
         long watermarkMs() {
             return Positions.lowestThroughMs(reached);
         }
@@ -56,7 +56,11 @@ final class PublishPace {
         }
 
         long expectedMs() {
-            return reached.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow() - STRAGGLER_MS;
+            return reached.values().stream()
+                            .mapToLong(SourcePosition::throughMs)
+                            .max()
+                            .orElseThrow()
+                    - STRAGGLER_MS;
         }
     }
 

@@ -9,6 +9,7 @@ import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.HashSet;
@@ -155,7 +156,7 @@ final class SealHandler {
         for (Adjustment adjustment : adjustments) {
             List<Long> window = List.of(adjustment.advertiserId(), adjustment.adId(), (long) adjustment.minute());
             if (window.stream().anyMatch(part -> part <= 0)
-                    || !context.spec().ledgerShardOf(adjustment.advertiserId()).equals(context.shard())
+                    || !context.initialRange().contains(Partitions.keyOfAdvertiser(adjustment.advertiserId()))
                     || !windows.add(window)) {
                 throw new Refusal(
                         Refusal.Code.INVALID, "window " + window + " is not this shard's, or is adjusted twice");

@@ -8,6 +8,7 @@ import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.shard.LedgerCommand.SourcedBatch;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class PositionsTest {
         assertThat(takes(2, 30)).isFalse();
         assertThat(takes(2, 31)).isTrue();
         assertThat(takes(2, 31)).isFalse();
-        assertThat(positions.source(0)).isEqualTo(new SourcePosition(2, 31, 2));
+        assertThat(positions.source(ShardId.click(0))).isEqualTo(new SourcePosition(2, 31, 2));
         assertThat(takes(3, 31)).isTrue();
     }
 

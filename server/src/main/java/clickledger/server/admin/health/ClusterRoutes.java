@@ -127,17 +127,19 @@ public final class ClusterRoutes {
                 .forEach((shard, ledger) -> watermarks.put(shard, Instant.ofEpochMilli(ledger.watermarkMs())));
         return new Status(
                 progress.nowMs() == null ? null : Instant.ofEpochMilli(progress.nowMs()),
-                watermarks.size() == spec.ledgerShards() ? Collections.min(watermarks.values()) : null,
+                watermarks.size() == node.shardMap().ledgerShards().size()
+                        ? Collections.min(watermarks.values())
+                        : null,
                 node.self(),
                 spec.clusterId(),
                 spec.manualClock(),
                 node.forTests(),
-                spec.clickShards(),
-                spec.ledgerShards(),
+                node.shardMap().clickShards().size(),
+                node.shardMap().ledgerShards().size(),
                 Billing.of(spec),
                 progress.nextSeal() == null ? null : nextSeal(progress.nextSeal()),
                 progress.nodes().stream().map(Node::of).toList(),
-                spec.allShards().stream()
+                node.shardMap().allShards().stream()
                         .map(shard -> new Shard(
                                 shard.toString(), ShardView.of(shard, progress.nodes()), watermarks.get(shard)))
                         .toList());

@@ -58,7 +58,7 @@ final class Diagnosis {
 
     private List<String> accepting() {
         List<String> problems = new ArrayList<>();
-        for (ShardId shard : progress.spec().shards(ShardId.Kind.CLICK)) {
+        for (ShardId shard : progress.shardMap().clickShards()) {
             ClickShardStatus status = details.clicks().get(shard);
             if (status == null || !status.leading()) {
                 problems.add(leaderless(shard));
@@ -91,7 +91,7 @@ final class Diagnosis {
         List<String> problems = new ArrayList<>();
         progress.nodes().forEach(node -> addNodeProblems(node, problems));
         // Shards that lack the same replicas are named together, or one dead node would fill a screen.
-        progress.spec().allShards().stream()
+        progress.shardMap().allShards().stream()
                 .collect(Collectors.groupingBy(this::shortfall, TreeMap::new, Collectors.toList()))
                 .forEach((shortfall, shards) -> {
                     if (!shortfall.isEmpty()) {
@@ -173,7 +173,7 @@ final class Diagnosis {
         if (clock != null && Math.abs(clock.lagMs()) > MAX_LAG_MS) {
             problems.add(apart(clock));
         }
-        for (ShardId shard : progress.spec().shards(ShardId.Kind.LEDGER)) {
+        for (ShardId shard : progress.shardMap().ledgerShards()) {
             CountReads.Status status = progress.ledgers().get(shard);
             if (status == null) {
                 problems.add(leaderless(shard));
@@ -195,9 +195,9 @@ final class Diagnosis {
 
     private String heldBackBy(CountReads.Status ledger) {
         List<ShardId> sources = new ArrayList<>();
-        for (int source = 0; source < ledger.sources().size(); source++) {
+        for (ShardId source : ledger.sources().shards(ShardId.Kind.CLICK)) {
             if (behindMs(ledger.sources().get(source).throughMs()) > MAX_LAG_MS / 2) {
-                sources.add(ShardId.click(source));
+                sources.add(source);
             }
         }
         return sources.isEmpty()

@@ -157,10 +157,10 @@ public record Health(
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),
-                survey.progress().spec().shards(ShardId.Kind.CLICK).stream()
+                survey.progress().shardMap().clickShards().stream()
                         .map(shard -> clickShard(shard, survey))
                         .toList(),
-                survey.progress().spec().shards(ShardId.Kind.LEDGER).stream()
+                survey.progress().shardMap().ledgerShards().stream()
                         .map(shard -> ledgerShard(shard, survey.progress()))
                         .toList(),
                 hotAds(survey),
@@ -169,7 +169,7 @@ public record Health(
     }
 
     private static @Nullable String survives(Survey.Progress progress) {
-        List<List<Integer>> groups = progress.spec().allShards().stream()
+        List<List<Integer>> groups = progress.shardMap().allShards().stream()
                 .map(shard -> ShardView.of(shard, progress.nodes()).voters())
                 .toList();
         return groups.stream().anyMatch(List::isEmpty)
@@ -216,7 +216,7 @@ public record Health(
     private static List<HotAd> hotAds(Survey survey) {
         Map<ShardId, ClickShardStatus> answered = survey.details().clicks();
         Map<Ad, List<Salt>> salts = new LinkedHashMap<>();
-        for (ShardId shard : survey.progress().spec().shards(ShardId.Kind.CLICK)) {
+        for (ShardId shard : survey.progress().shardMap().clickShards()) {
             ClickShardStatus status = answered.get(shard);
             for (ClickShardStatus.HotAd hot : status == null ? List.<ClickShardStatus.HotAd>of() : status.hotAds()) {
                 salts.computeIfAbsent(new Ad(hot.advertiserId(), hot.adId()), _ -> new ArrayList<>())

@@ -9,6 +9,7 @@ import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
@@ -43,7 +44,11 @@ public record Survey(Progress progress, Details details) {
             @Nullable Long nowMs,
             @Nullable ClockStatus clock,
             @Nullable PeriodStatus nextSeal,
-            Map<ShardId, CountReads.Status> ledgers) {}
+            Map<ShardId, CountReads.Status> ledgers) {
+        ShardMap shardMap() {
+            return spec.initialMap();
+        }
+    }
 
     /**
      * What each click shard and node says of itself.
@@ -71,8 +76,7 @@ public record Survey(Progress progress, Details details) {
     public static CompletableFuture<Progress> progress(NodeServices node, SealCache seals) {
         var time = ifAnswered(ask(node, ShardId.CONTROL, new GetClusterTime()).thenApply(GetClusterTime.Now::nowMs));
         var nextSeal = ifAnswered(seals.oldestUnsealed(TIMEOUT_MS));
-        var ledgers = fromEach(
-                node.spec().shards(ShardId.Kind.LEDGER), shard -> ask(node, shard, new CountReads.ReadStatus()));
+        var ledgers = fromEach(node.shardMap().ledgerShards(), shard -> ask(node, shard, new CountReads.ReadStatus()));
         var clock = ifAnswered(node.shards().callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS));
         return CompletableFuture.allOf(time, nextSeal, ledgers, clock).thenApply(_ -> {
             ClockStatus own = node.spec().manualClock() ? null : clock.join().orElse(null);
@@ -91,7 +95,7 @@ public record Survey(Progress progress, Details details) {
                 node.nodes().get().stream().map(view -> view.member().id()).toList();
         var roster = ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()));
         var replicas = roster.thenApply(known -> known.map(Roster::replicas));
-        var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
+        var clicks = fromEach(node.shardMap().clickShards(), shard -> ask(node, shard, new ReadClickStatus()));
         var hosts = fromNodes(node, ids, new HostReport.Read());
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());

@@ -61,7 +61,7 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new CertificateWatch.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::certificate));
-        node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
+        node.shardMap().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
     }

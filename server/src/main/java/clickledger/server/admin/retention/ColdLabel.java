@@ -120,7 +120,7 @@ public final class ColdLabel {
 
     /** Earlier releases made no label, and the note may have been lost. */
     private static Optional<Path> folderOfAnyLink(NodeConfig config) throws IOException {
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             Path folder = config.dataDir().resolve(shard + "/files");
             if (Files.isDirectory(folder) && Files.isReadable(folder)) {
                 try (Stream<Path> files = Files.list(folder)) {

@@ -56,8 +56,10 @@ public final class Retention implements AutoCloseable {
                 config.coldDir(),
                 label,
                 spec.firstPeriod());
-        throughPeriod =
-                spec.allShards().stream().mapToInt(mover::movedThrough).max().orElseThrow();
+        throughPeriod = spec.initialMap().allShards().stream()
+                .mapToInt(mover::movedThrough)
+                .max()
+                .orElseThrow();
     }
 
     public static Retention start(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
@@ -114,7 +116,7 @@ public final class Retention implements AutoCloseable {
     }
 
     void moveThrough(int period) throws InterruptedException {
-        for (ShardId shard : spec.allShards()) {
+        for (ShardId shard : spec.initialMap().allShards()) {
             if (mover.hasFilesOf(shard)) {
                 move(shard, period);
             }

@@ -11,6 +11,7 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.SourcePosition;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
@@ -64,7 +65,7 @@ class HealthTest {
     private static CountReads.Status ledger(long lagMs, long secondSourceLagMs) {
         SourcePosition fresh = new SourcePosition(1, NOW_MS, 0);
         List<SourcePosition> sources = List.of(fresh, new SourcePosition(1, NOW_MS - secondSourceLagMs, 0), fresh);
-        return new CountReads.Status(NOW_MS - lagMs, sources, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new CountReads.Status(NOW_MS - lagMs, ByShard.inIdOrder(sources), 0, 0, 0, 0, 0, 0, 0, 0);
     }
 
     private Health health() {
