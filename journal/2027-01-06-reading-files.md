@@ -1,5 +1,7 @@
 # Reading files without guessing
 
+Superseded in part by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Problem.** Thirteen small files, each with one ordinary accident, went through `import` and `void` of 0.2.0. Nine were misread, most
 with exit 0: a cut row billed 25 micros for 250,000, a second header swapped advertiser and ad, and two clicks with the id `NULL` became one.
 The other four were refused with a message that didn't name the cause.

@@ -1,5 +1,7 @@
 # A reason in the first column was taken for a header
 
+Superseded in part by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** the independent check of the fix for joined files, made by a model. That fix had brought it.
 
 **How it showed.** In a sound file with the columns `Reason,Click ID`, the row `Reused click ID,<uuid>` ended the file, with exit code 1. The apostrophe that the message advised didn't help.

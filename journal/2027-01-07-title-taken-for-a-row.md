@@ -1,5 +1,7 @@
 # `void` took some titles for rows, and some rows for titles
 
+Superseded by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** a review of the fixes, made by a model.
 
 **How it showed.** A title such as `Sheet1` or `Period,2027-01-05,2027-01-06` above the header was a bad row, and `void` exited with 1. An id with no digit above the header was dropped in silence.

@@ -1,5 +1,7 @@
 # A comma in a time billed other advertisers
 
+Superseded by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** Under `click_id,event_time,advertiser_id,ad_id,cost_micros,source`, the row `ID,2027-01-08 11:20:03,123,17,4211,250000,` was billed to advertiser 123, with exit code 0. Logging libraries write times so.

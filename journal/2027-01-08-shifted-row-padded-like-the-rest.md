@@ -1,5 +1,7 @@
 # A shifted row passed once a spreadsheet had padded all rows to its width
 
+Superseded by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** the independent check of the fixes for files, made by a model.
 
 **How it showed.** Two of ten rows had the unquoted campaign `Sale, 2027`, and all lines were padded to their width. The one with a source was refused. The one with none was billed 2,027 micros for 250,000, and a mended file changed nothing.

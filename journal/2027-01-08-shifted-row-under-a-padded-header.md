@@ -1,5 +1,7 @@
 # A shifted row passed under a header that ends in a separator
 
+Superseded by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** the independent check of the clients' fixes, made by a model.
 
 **How it showed.** Under `…,campaign,cost_micros,source,`, the row `…,Sale, 2027,250000,` was billed 2,027 micros, and `import` exited with 0. So was

@@ -1,5 +1,7 @@
 # A row with one value too many was read shifted
 
+Superseded by [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** A text held the file's separator with no quotes, as `psql -A` writes it, and the row's last value was empty. With the campaign `Brand | US` before the id, 100 clicks all got the id `US`, and 99 were never billed.

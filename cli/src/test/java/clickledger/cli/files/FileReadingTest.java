@@ -538,6 +538,14 @@ class FileReadingTest {
     }
 
     @Test
+    void aLinePastTheLimitEndsTheFile() throws IOException {
+        assertThat(run("void", "click_id,note\na,x\nb," + "x".repeat(17_000_000), UTF_8))
+                .isOne();
+        assertThat(err.toString()).contains("line 3 has over 16000000 characters");
+        assertThat(printed("click_id")).containsExactly("a");
+    }
+
+    @Test
     void aReasonMayHaveACommaAndASecondLine() throws IOException {
         assertThat(run("void", "click_id,reason\na,\"Click farm, Dhaka.\nSee FR-1021\"\n", UTF_8))
                 .isZero();
