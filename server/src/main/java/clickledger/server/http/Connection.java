@@ -44,6 +44,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final ConnectionTable.Seat seat;
     private final NetworkLoop loop;
     private final Dispatcher dispatcher;
+    private final PipelineBudget pipelines;
     private final HttpLimits limits;
     private final ReplyWriter writer;
     private final Future<?> watchdog;
@@ -62,10 +63,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long requestStartMs = NEVER;
     private long closeAtMs = NEVER;
 
-    Connection(Channel channel, ConnectionTable.Seat seat, Dispatcher dispatcher, HttpLimits limits) {
+    Connection(Channel channel, ConnectionTable.Seat seat, Dispatcher dispatcher, PipelineBudget pipelines, HttpLimits limits) {
         this.seat = seat;
         this.channel = channel;
         this.dispatcher = dispatcher;
+        this.pipelines = pipelines;
         this.limits = limits;
         loop = (NetworkLoop) channel.eventLoop();
         writer = new ReplyWriter(channel);
@@ -85,6 +87,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (message instanceof HttpRequest head && takesRequests) {
                 receiving = dispatcher.open(head, loop);
+                if (!isQuiet()) {
+                    pipelines.queue(receiving, head);
+                }
                 seat.beginRequest(receiving.caller);
                 waiting.add(receiving);
                 takesRequests = receiving.keepAlive;

@@ -63,6 +63,9 @@ final class Exchange {
     /** Set when a read starts. */
     AnswerBudget.@Nullable Room room;
 
+    /** Set by the {@link PipelineBudget}. */
+    MemoryBudget.@Nullable Lease placeInQueue;
+
     private volatile long abandonedAtNs;
     private volatile boolean leaving;
 
@@ -97,6 +100,9 @@ final class Exchange {
     void finish() {
         clientLeft(false);
         lease.release();
+        if (placeInQueue != null) {
+            placeInQueue.release();
+        }
         if (room != null) {
             room.resize(0);
         }

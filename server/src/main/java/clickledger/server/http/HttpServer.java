@@ -44,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup loops;
     private final Dispatcher dispatcher;
+    private final PipelineBudget pipelines;
     private final ChannelGroup connections;
     private final ConnectionTable table;
     private final Channel listener;
@@ -66,6 +67,7 @@ public final class HttpServer implements AutoCloseable {
         this.tls = tls;
         table = new ConnectionTable(limits.connections());
         loops = NetworkLoop.group(THREADS, service.beatMs());
+        pipelines = new PipelineBudget(limits.answerBytes() / 4);
         dispatcher = new Dispatcher(service, limits, largeBodies);
         connections = new DefaultChannelGroup(loops.next(), true);
         ChannelFuture bound = new ServerBootstrap()
@@ -113,7 +115,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** The memory that requests and their answers hold now. */
     public long heldBytes() {
-        return dispatcher.heldBytes();
+        return dispatcher.heldBytes() + pipelines.usedBytes();
     }
 
     @Override
@@ -142,7 +144,7 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
         channel.pipeline().addLast(new HttpResponseEncoder());
-        Connection connection = new Connection(channel, seat, dispatcher, limits);
+        Connection connection = new Connection(channel, seat, dispatcher, pipelines, limits);
         KnownHead.Table heads = ((NetworkLoop) channel.eventLoop()).knownHeads;
         channel.pipeline().addLast(new RequestDecoder(heads, connection::bytesArrived), connection);
     }

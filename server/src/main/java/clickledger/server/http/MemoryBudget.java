@@ -33,10 +33,13 @@ final class MemoryBudget {
             usedByCaller = usedByToken.computeIfAbsent(caller.name(), _ -> new AtomicLong());
         }
 
+        boolean hasRoom(long bytes) {
+            return bytes <= 0 || usedByCaller.get() + bytes <= heldPerFree * (limit - used.get() - bytes);
+        }
+
         /** Refuses early what could not be {@link #take taken} now. */
         void requireRoom(long bytes) {
-            long left = limit - used.get() - bytes;
-            if (bytes > 0 && usedByCaller.get() + bytes > heldPerFree * left) {
+            if (!hasRoom(bytes)) {
                 throw Problem.overloaded("this node has no memory for more requests of this token now; send it again");
             }
         }

@@ -1,5 +1,8 @@
 package clickledger.server.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -48,6 +51,8 @@ class FairShareTest {
                                 slowCalls.add(call);
                                 return slowReply;
                             }),
+                            Route.get("/ready", "A check").open().json(String.class, _ -> completedFuture("")),
+                            Route.get("/wait", "A small, slow read").to(String.class, _ -> slowReply),
                             Route.post("/items", "A write")
                                     .takesBatchesOf(String.class, 1 << 20, _ -> {})
                                     .json(String.class, _ -> completedFuture(""))),
@@ -78,6 +83,27 @@ class FairShareTest {
         }
 
         await().until(() -> slowCalls.size() == 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/ready", "/page", "/nothing"})
+    void pipelinedRequestsWithNoTokenAreQueuedOnlyWithinABudget(String path) throws IOException {
+        String requests = ("GET " + path + " HTTP/1.1\r\n" + "a:\r\n".repeat(150) + "\r\n").repeat(100);
+        for (int i = 0; i < 20; i++) {
+            connect().send(get("token" + i, "/wait") + requests + "GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n");
+        }
+        await().until(() -> server.heldBytes() > LIMITS.answerBytes() / 8);
+        assertThat(connect().send("GET /ready HTTP/1.1\r\n\r\n").read().status()).isEqualTo(200);
+        assertThat(server.heldBytes()).isLessThan(LIMITS.answerBytes() / 4);
+
+        slowReply.complete(Reply.json(""));
+        long answers = 0;
+        for (RawConnection connection : connections.subList(0, 20)) {
+            String rest = connection.rest();
+            assertThat(rest).containsOnlyOnce("connection: close");
+            answers += Pattern.compile("HTTP/1.1 ").matcher(rest).results().count();
+        }
+        assertThat(answers).isBetween(100L, 20L * 102 - 1);
     }
 
     @Test
