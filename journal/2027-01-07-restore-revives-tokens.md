@@ -1,5 +1,7 @@
 # A restore revived revoked tokens in silence (S3)
 
+Superseded by [A restore suspends the backup's tokens](decisions/tokens-after-a-restore.md).
+
 **Found by** a reading of the manual, made by a model. The manual admitted it, and the command said nothing.
 
 **Cause.** A snapshot holds the tokens as they were, and the revocations since are lost with the cluster.

@@ -63,7 +63,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long requestStartMs = NEVER;
     private long closeAtMs = NEVER;
 
-    Connection(Channel channel, ConnectionTable.Seat seat, Dispatcher dispatcher, PipelineBudget pipelines, HttpLimits limits) {
+    Connection(
+            Channel channel,
+            ConnectionTable.Seat seat,
+            Dispatcher dispatcher,
+            PipelineBudget pipelines,
+            HttpLimits limits) {
         this.seat = seat;
         this.channel = channel;
         this.dispatcher = dispatcher;

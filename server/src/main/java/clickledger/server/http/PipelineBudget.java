@@ -48,7 +48,9 @@ final class PipelineBudget {
 
     private static long bytesOf(HttpRequest head) {
         long bytes = EXCHANGE_BYTES + 3L * head.uri().length();
-        for (Iterator<Map.Entry<CharSequence, CharSequence>> lines = head.headers().iteratorCharSequence(); lines.hasNext(); ) {
+        for (Iterator<Map.Entry<CharSequence, CharSequence>> lines =
+                        head.headers().iteratorCharSequence();
+                lines.hasNext(); ) {
             Map.Entry<CharSequence, CharSequence> line = lines.next();
             bytes += LINE_BYTES + line.getKey().length() + line.getValue().length();
         }

@@ -1,8 +1,5 @@
 package clickledger.server.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -21,8 +18,11 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one token does to a node, with a heap of 1 GB, leaves the others their share. */
 class FairShareTest {
@@ -93,7 +93,8 @@ class FairShareTest {
             connect().send(get("token" + i, "/wait") + requests + "GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n");
         }
         await().until(() -> server.heldBytes() > LIMITS.answerBytes() / 8);
-        assertThat(connect().send("GET /ready HTTP/1.1\r\n\r\n").read().status()).isEqualTo(200);
+        assertThat(connect().send("GET /ready HTTP/1.1\r\n\r\n").read().status())
+                .isEqualTo(200);
         assertThat(server.heldBytes()).isLessThan(LIMITS.answerBytes() / 4);
 
         slowReply.complete(Reply.json(""));
