@@ -1,5 +1,7 @@
 # A copy does without a file that a stalled replica has yet to write
 
+Superseded by [one owner for a replica's files](decisions/file-set.md), which fixes it.
+
 **Found by** one of 100,080 new schedules of the consensus simulation, seed 77020276. It is open, and has not been shown on the real programs.
 
 **How it showed.** Node 1 stored entries and applied none, and node 3 was paused. So only node 2 had a new file, which was then damaged. Node 3 copied node 2's checkpoint without that file, against `CHECKPOINT_IS_WHOLE`.

@@ -17,6 +17,7 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -302,6 +303,32 @@ class AbsentFilesTest {
                 .isEqualTo(own);
 
         world.node(2).start();
+        await(third::ready);
+        assertThat(replica(third).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void aCopyWaitsForAVoterThatHasYetToWriteTheFile() {
+        third.crash();
+        inspector.ask(SHARD, new NumberList.Read(true));
+        Node leader = world.group(SHARD).leaders().getFirst().node();
+        Node stalled = world.node(3 - leader.id());
+        stalled.setLateApplying(1);
+        addAHundredNumbers(NUMBERS);
+        String path = SHARD + "/files/numbers-" + (FILES + 2) + FileStore.ARCHIVE_SUFFIX;
+        leader.dataDisk().flipBit(path);
+        byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
+
+        third.start();
+        await(() -> third.dataDisk().exists(path.replace("-" + (FILES + 2), "-" + FILES)));
+
+        BooleanSupplier doesWithoutIt = () -> !third.dataDisk().exists(path)
+                && !Arrays.equals(third.dataDisk().peek(SHARD + "/checkpoint"), own);
+        assertThat(scheduler.runUntil(doesWithoutIt, 30_000))
+                .as("it has stored a checkpoint without the file")
+                .isFalse();
+        assertThat(stalled.dataDisk().exists(path)).isFalse();
+        stalled.setLateApplying(0);
         await(third::ready);
         assertThat(replica(third).disk().isWhole()).isTrue();
     }

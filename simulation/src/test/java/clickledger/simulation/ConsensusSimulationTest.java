@@ -2,7 +2,6 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,6 @@ class ConsensusSimulationTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "CHECKPOINT_IS_WHOLE: a checkpoint names the absent")
     void norOneThatAStalledReplicaHasYetToWrite() {
         assertPasses(77_020_276);
     }

@@ -1,7 +1,7 @@
 package clickledger.simulation;
 
 import clickledger.cluster.backup.BackupSource;
-import clickledger.cluster.host.RemoteReplica;
+import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FormatVersion;

@@ -11,7 +11,7 @@ import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.host.ColdProgress;
+import clickledger.cluster.files.ColdProgress;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;

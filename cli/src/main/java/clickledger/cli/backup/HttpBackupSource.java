@@ -5,7 +5,7 @@ import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
 import clickledger.cluster.backup.BackupSource;
-import clickledger.cluster.host.RemoteReplica;
+import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;

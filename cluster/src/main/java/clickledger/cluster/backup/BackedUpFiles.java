@@ -1,6 +1,6 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.host.ScrubProgress;
+import clickledger.cluster.files.ScrubProgress;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.CheckpointPart;

@@ -1,7 +1,7 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.host.NamedFile;
-import clickledger.cluster.host.ScrubProgress;
+import clickledger.cluster.files.NamedFile;
+import clickledger.cluster.files.ScrubProgress;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

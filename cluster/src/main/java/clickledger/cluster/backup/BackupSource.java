@@ -1,6 +1,5 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.host.Seeding;
+import clickledger.cluster.files.Seeding;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.control.ControlSnapshot;

@@ -1,6 +1,6 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.host.NamedFile;
+import clickledger.cluster.files.NamedFile;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.ClickProgress;
 import clickledger.core.clicks.archive.ArchiveState;

@@ -1,7 +1,7 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.host.NamedFile;
-import clickledger.cluster.host.RemoteReplica;
+import clickledger.cluster.files.NamedFile;
+import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;

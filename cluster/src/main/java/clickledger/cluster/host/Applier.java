@@ -5,6 +5,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;

@@ -1,5 +1,10 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.FileCopier;
+import clickledger.cluster.files.NamedFile;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -31,7 +36,8 @@ final class BorrowedFiles implements FileStore {
 
     BorrowedFiles(HostServices services, ShardId shard, FileCopier.Offer offer, Pacer.Pace pace) {
         this.offer = offer;
-        copier = new FileCopier(services, shard, memory, pace);
+        copier = new FileCopier(
+                services.files(), new ShardFolder(services.machine().data(), shard), memory, pace);
         offer.checkpoint().files().forEach(file -> known.put(file.name(), new NamedFile(file, file)));
     }
 

@@ -1,9 +1,14 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.FileCopier;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -103,7 +108,11 @@ final class Comparison {
                 ? Steps.done()
                 : loop.adopt(services.shards().callLeader(shard, new SaveCheckpoint(), TIMEOUT_MS))
                         .thenAccept(logged -> minIndex = logged.index());
-        return asked.thenCompose(_ -> new FileCopier(services, shard, new MemoryFileStore(), pace)
+        return asked.thenCompose(_ -> new FileCopier(
+                                services.files(),
+                                new ShardFolder(services.machine().data(), shard),
+                                new MemoryFileStore(),
+                                pace)
                         .offerOf(services.peers().leader(shard).orElseThrow(Leadership::notLeader)))
                 .thenApply(offer -> offer.filter(some -> some.checkpoint().index() >= minIndex)
                         .orElseThrow(() ->

@@ -1,9 +1,12 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;

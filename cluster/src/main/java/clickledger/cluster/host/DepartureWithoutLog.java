@@ -1,7 +1,9 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;

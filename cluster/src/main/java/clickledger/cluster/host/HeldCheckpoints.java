@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.StoredCheckpoint;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.ShardFolder;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.util.List;

@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.Disk;

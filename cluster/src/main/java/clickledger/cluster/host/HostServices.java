@@ -3,10 +3,13 @@ package clickledger.cluster.host;
 import clickledger.cluster.compare.Replays;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
+import clickledger.cluster.files.DiskSpace;
+import clickledger.cluster.files.FileServices;
 import clickledger.cluster.group.RaftNetwork;
 import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.ShardId;
@@ -28,7 +31,7 @@ record HostServices(
         ReadProbe reads,
         Incidents incidents,
         MendHistory mends,
-        Pacer catchUpPace,
+        FileServices files,
         Map<ShardId, Replays> replays) {
     HostServices(
             NodeConfig config,
@@ -43,7 +46,7 @@ record HostServices(
             ReadProbe reads,
             Incidents incidents,
             MendHistory mends,
-            Pacer catchUpPace) {
+            FileServices files) {
         this(
                 config,
                 placement,
@@ -57,7 +60,7 @@ record HostServices(
                 reads,
                 incidents,
                 mends,
-                catchUpPace,
+                files,
                 new HashMap<>());
     }
 
@@ -69,6 +72,10 @@ record HostServices(
                     incidents.replicaFailed();
                     mends.add(shard, kind, detail);
                 }));
+    }
+
+    Pacer catchUpPace() {
+        return files.copyPace();
     }
 
     int self() {

@@ -1,12 +1,10 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.DiskSpace;
+import clickledger.cluster.files.FileSet;
 import clickledger.core.replica.ShardId;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Counts what has gone wrong on this node, for its {@link HostReport}. Safe for any thread. */
@@ -15,16 +13,8 @@ final class Incidents {
     private long repairedFiles;
     private boolean coldDiskHangs;
     private boolean getsNoEntries;
-    private final Map<ShardId, Map<Finder, List<String>>> unrepaired = new HashMap<>();
-    private final Set<ShardId> unchecked = new LinkedHashSet<>();
-    private final Set<ShardId> withHungReads = new HashSet<>();
 
-    /** Who knows that a file is missing or damaged. */
-    enum Finder {
-        SCRUB,
-        CENSUS,
-        REPLICA
-    }
+    private final Set<ShardId> withHungReads = new HashSet<>();
 
     synchronized void replicaFailed() {
         replicaFailures++;
@@ -32,22 +22,6 @@ final class Incidents {
 
     synchronized void repaired() {
         repairedFiles++;
-    }
-
-    /** Replaces what that finder last said of the replica's files. */
-    synchronized void unrepaired(ShardId shard, Finder finder, List<String> files) {
-        unrepaired
-                .computeIfAbsent(shard, _ -> new EnumMap<>(Finder.class))
-                .put(finder, files.stream().map(file -> shard + "/" + file).toList());
-    }
-
-    /** Whether the replica has yet to see that all its files are there. */
-    synchronized void unchecked(ShardId shard, boolean isUnchecked) {
-        if (isUnchecked) {
-            unchecked.add(shard);
-        } else {
-            unchecked.remove(shard);
-        }
     }
 
     synchronized void setColdDiskHangs(boolean hangs) {
@@ -78,12 +52,16 @@ final class Incidents {
 
     synchronized void runEnded(ShardId shard) {
         withHungReads.remove(shard);
-        unrepaired.remove(shard);
-        unchecked.remove(shard);
     }
 
     synchronized HostReport report(
-            DiskSpace space, boolean clockAgrees, List<HostReport.Mended> mends, List<HostReport.Halt> halts) {
+            DiskSpace space,
+            List<FileSet> running,
+            boolean clockAgrees,
+            List<HostReport.Mended> mends,
+            List<HostReport.Halt> halts) {
+        // First, since a file that is found missing goes from the one state to the other.
+        boolean isUnverified = running.stream().anyMatch(files -> files.status().isUnverified());
         return new HostReport(
                 space.freeBytes(),
                 space.reserveBytes(),
@@ -91,14 +69,14 @@ final class Incidents {
                 clockAgrees,
                 replicaFailures,
                 repairedFiles,
-                unrepaired.values().stream()
-                        .flatMap(found -> found.values().stream().flatMap(List::stream))
-                        .distinct()
+                running.stream()
+                        .flatMap(files -> files.status().lacking().stream()
+                                .map(name -> files.folder().shard() + "/" + name))
                         .sorted()
                         .toList(),
                 mends,
                 halts,
-                !unchecked.isEmpty(),
+                isUnverified,
                 coldDiskHangs);
     }
 }

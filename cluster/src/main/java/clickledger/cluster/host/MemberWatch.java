@@ -1,11 +1,13 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Fitness;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.Headway;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.ShardId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

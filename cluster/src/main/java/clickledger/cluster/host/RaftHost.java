@@ -3,12 +3,18 @@ package clickledger.cluster.host;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.files.DiskSpace;
+import clickledger.cluster.files.FileServices;
+import clickledger.cluster.files.FileSource;
+import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.RaftNetwork;
 import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.cluster.net.ReplicaReport;
@@ -19,6 +25,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +92,7 @@ public final class RaftHost implements ReplicaHost {
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
         DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
+        DiskSpace space = new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE));
         HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
@@ -98,11 +106,17 @@ public final class RaftHost implements ReplicaHost {
                         Runtime.getRuntime().maxMemory() / 8,
                         config.spec().allShards().size()),
                 identity,
-                new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE)),
+                space,
                 new ReadProbe(machine),
                 new Incidents(),
                 new MendHistory(machine),
-                new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)));
+                new FileServices(
+                        machine.loop(),
+                        transport,
+                        peers,
+                        space,
+                        new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
+                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE))));
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
         host.serve();
@@ -119,7 +133,7 @@ public final class RaftHost implements ReplicaHost {
     public void reportDamage(ShardId shard, String file) {
         ReplicaKeeper keeper = keepers.get(shard);
         if (keeper != null) {
-            keeper.suspects.add(file);
+            keeper.files().suspect(file);
         }
     }
 
@@ -193,7 +207,7 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private void serve() {
-        FileSource.serve(services, keepers::get);
+        FileSource.serve(services.files(), keepers::get);
         revival.serve();
         services.transport()
                 .serve(
@@ -216,7 +230,7 @@ public final class RaftHost implements ReplicaHost {
             knowsItsReplicas = true;
             diskJudged.complete(Done.DONE);
         }));
-        Scrubber scrubber = new Scrubber(services, this::runs);
+
         every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
         every(CHECK_MS, services.reads()::check);
         afterEach(500, services.reads()::read);
@@ -224,8 +238,7 @@ public final class RaftHost implements ReplicaHost {
         every(1000, this::findLostReplicas);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(2000, () -> revival.check(knowsItsReplicas && inDoubt.isEmpty()));
-        afterEach(200, scrubber::checkSuspects);
-        every(200, scrubber::startPasses);
+        every(200, () -> services.incidents().setColdDiskHangs(ColdCalls.isHanging()));
     }
 
     public HostReport hostReport() {
@@ -237,6 +250,7 @@ public final class RaftHost implements ReplicaHost {
         return services.incidents()
                 .report(
                         services.space(),
+                        runs().stream().map(run -> run.fileSet).toList(),
                         peers.clock().agreesWithThoseRead(heard),
                         services.mends().all(),
                         keepers.values().stream()

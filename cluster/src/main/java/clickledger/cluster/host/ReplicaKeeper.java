@@ -1,10 +1,16 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.compare.ReadDigests;
+import clickledger.cluster.files.FileSet;
+import clickledger.cluster.files.FileSource;
+import clickledger.cluster.files.Outvoted;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
@@ -19,9 +25,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * start it again. Its Raft member goes on meanwhile, unless the trouble is with the log. It runs on the node's loop, except
  * where a method says otherwise.
  */
-final class ReplicaKeeper {
+final class ReplicaKeeper implements FileSource.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
     private static final long FIRST_PAUSE_MS = 100;
     private static final long MAX_PAUSE_MS = 3000;
@@ -46,9 +50,6 @@ final class ReplicaKeeper {
     final ShardFolder folder;
     final Trust trust;
 
-    /** Names of files that a reader has found damaged. For any thread. */
-    final Set<String> suspects = ConcurrentHashMap.newKeySet();
-
     /** Completes when nothing touches the folder any more, because the node is stopping or the replica has been removed. */
     final CompletableFuture<Done> finished = new CompletableFuture<>();
 
@@ -56,6 +57,7 @@ final class ReplicaKeeper {
     private final NodeLoop loop;
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
+    private final FileSet files;
     private final Recovery recovery;
     final Rescue rescue;
     private final ForkWatch forks;
@@ -102,10 +104,11 @@ final class ReplicaKeeper {
         this.spread = spread;
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
+        files = new FileSet(folder);
         trust = new Trust(services, folder);
         rescue = new Rescue(services, shard, factory);
         forks = new ForkWatch(services, this::forked);
-        recovery = new Recovery(services, shard, folder, suspects, trust, rescue);
+        recovery = new Recovery(services, files, trust, rescue);
         invitedUntilMs = loop.elapsedMs();
     }
 
@@ -138,9 +141,13 @@ final class ReplicaKeeper {
         return current == null ? null : current.member;
     }
 
-    /** Its checkpoint, unless it has none or knows that it is wrong. For any thread. */
-    @Nullable
-    StoredCheckpoint offer() {
+    @Override
+    public FileSet files() {
+        return files;
+    }
+
+    @Override
+    public @Nullable StoredCheckpoint offer() {
         StoredCheckpoint own = folder.checkpoint();
         return trust.isDisowned() || folder.outvoted() != null ? null : own;
     }
@@ -311,7 +318,7 @@ final class ReplicaKeeper {
     private void disown(Ending.Disowned wrong) {
         trust.disown(wrong);
         if (wrong.disguisedFile() != null) {
-            recovery.disguised.add(wrong.disguisedFile());
+            files.markWrong(wrong.disguisedFile());
         }
     }
 
@@ -319,7 +326,7 @@ final class ReplicaKeeper {
     private Trust.Level trustOnceLoaded() {
         Outvoted note = folder.outvoted();
         if (note != null && !trust.isDisowned()) {
-            disown(note.ending());
+            disown(new Ending.Disowned(note.kind(), note.reason(), true, note.disguisedFile()));
         }
         return trust.level();
     }
@@ -394,13 +401,11 @@ final class ReplicaKeeper {
                                     store,
                                     services.catchUpPace().until(cancelled),
                                     this::trustOnceLoaded)
-                            .thenCompose(start -> {
-                                trust.prepared(start.outcome());
+                            .thenCompose(outcome -> {
+                                trust.prepared(outcome);
                                 return cancelled.getAsBoolean() || recovery.fork != null
                                         ? CompletableFuture.completedFuture(new Ending.Closed())
-                                        : serve(
-                                                new ReplicaRun(services, member, folder, store, suspects, start),
-                                                replicas);
+                                        : serve(new ReplicaRun(services, member, files, store), replicas);
                             });
                     return Steps.andFinally(
                             ending,
@@ -412,15 +417,7 @@ final class ReplicaKeeper {
     }
 
     private CompletableFuture<Ending> serve(ReplicaRun current, Replica.Factory replicas) {
-        // Before it serves, so that no status calls it healthy until the scrubber has taken it up.
-        services.incidents()
-                .unrepaired(
-                        shard,
-                        Incidents.Finder.SCRUB,
-                        current.recovered.lost().stream()
-                                .map(lost -> lost.file().name())
-                                .toList());
-        current.setUnchecked(!current.recovered.unseen().isEmpty());
+
         rescuing = !inTransit && shard.kind() != ShardId.Kind.LEDGER;
         notServingMs = loop.elapsedMs();
         run = current;
@@ -439,7 +436,7 @@ final class ReplicaKeeper {
         Throwable cause = Refusal.unwrap(failure);
         CompletableFuture<Done> rested = pause(startMs);
         if (cause instanceof DamagedFileException damage) {
-            suspects.add(damage.file());
+            files.suspect(damage.file());
         }
         if (trust.isDisowned()) {
             trust.copyFailed(cause);

@@ -1,9 +1,14 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.compare.DivergenceDetector;
+import clickledger.cluster.files.FileSet;
+import clickledger.cluster.files.FileUpkeep;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
 import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
@@ -19,20 +24,16 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.raft.Entry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a replica: from a checkpoint, on a loop of its own, until anything goes wrong. */
-final class ReplicaRun implements StateMachine {
+final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
     private static final int MAX_OPEN_REQUESTS = 50_000;
 
     final ShardId shard;
@@ -45,38 +46,29 @@ final class ReplicaRun implements StateMachine {
     final DivergenceDetector detector;
     final HeldCheckpoints checkpoints;
     final boolean replaysAfterDispute;
-    final Recovery.Start recovered;
+    final FileSet fileSet;
+    final FileUpkeep upkeep;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
-
-    /** Names of files that a reader has found damaged. */
-    final Set<String> suspects;
 
     private final HostServices services;
     private final Map<Long, CompletableFuture<Object>> openRequests = new ConcurrentHashMap<>();
     private final AtomicLong requestIds = new AtomicLong();
 
-    /** The copies into its folder that are under way. Confined to the node's loop. */
-    private final List<CompletableFuture<?>> copies = new ArrayList<>();
-
     private volatile @Nullable Replica replica;
     private volatile boolean caughtUp;
     private volatile boolean lacksRoom;
 
-    ReplicaRun(
-            HostServices services,
-            RaftMember member,
-            ShardFolder folder,
-            Disk.Store files,
-            Set<String> suspects,
-            Recovery.Start recovered) {
-        this.recovered = recovered;
+    ReplicaRun(HostServices services, RaftMember member, FileSet fileSet, Disk.Store files) {
+        this.fileSet = fileSet;
         this.services = services;
         this.member = member;
-        this.folder = folder;
+
         this.files = files;
-        this.suspects = suspects;
+        folder = fileSet.folder();
+        upkeep = new FileUpkeep(services.files(), fileSet, files, this);
         shard = member.shard();
-        loop = services.machine().newReplicaLoop(shard.toString(), this::failed, damage -> suspects.add(damage.file()));
+        loop = services.machine()
+                .newReplicaLoop(shard.toString(), this::failed, damage -> fileSet.suspect(damage.file()));
         StoredCheckpoint start = folder.checkpoint();
         applier = new Applier(
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
@@ -98,7 +90,8 @@ final class ReplicaRun implements StateMachine {
         StoredCheckpoint start = folder.checkpoint();
         member.attach(this);
         detector.start();
-        RunContext context = new RunContext(this, services, new FetchPace(), factory);
+        upkeep.start();
+        RunContext context = new RunContext(this, services, factory);
         loop.execute(() -> {
             try {
                 if (start != null) {
@@ -156,12 +149,34 @@ final class ReplicaRun implements StateMachine {
         return open != null && open.awaitsFiles();
     }
 
-    /** Says for the node's report whether it has yet to see that all its files are there. */
-    void setUnchecked(boolean unchecked) {
-        services.incidents().unchecked(shard, unchecked);
+    @Override
+    public boolean hasEnded() {
+        return loop.isStopped();
     }
 
-    List<String> overdueFiles() {
+    @Override
+    public CompletableFuture<Done> scrubLog(Pacer.Pace pace) {
+        return member.disk().scrub(pace);
+    }
+
+    @Override
+    public void repairedFile(String name) {
+        services.incidents().repaired();
+        services.mends()
+                .add(
+                        shard,
+                        Derived.DAMAGED_FILE,
+                        name + " was damaged, and has been copied again from another replica");
+    }
+
+    @Override
+    public void repairedCheckpoint() {
+        services.mends()
+                .add(shard, Derived.DAMAGED_FILE, "its checkpoint was damaged on disk, and has been written again");
+    }
+
+    @Override
+    public List<String> overdueFiles() {
         Replica open = replica;
         return open == null ? List.of() : open.overdueFiles();
     }
@@ -172,7 +187,7 @@ final class ReplicaRun implements StateMachine {
 
     void setCaughtUp() {
         // First, so that no status calls it healthy without them.
-        services.incidents().unrepaired(shard, Incidents.Finder.REPLICA, overdueFiles());
+        fileSet.setOverdue(overdueFiles());
         caughtUp = true;
         services.peers().announce();
     }
@@ -192,18 +207,8 @@ final class ReplicaRun implements StateMachine {
                 shard, isServing(), leading, status.term(), applier.appliedIndex(), status.voterNodes());
     }
 
-    /** Runs a copy into this replica's folder, on the node's loop. The run's end cancels it, and waits for it. */
-    <T> CompletableFuture<T> copy(Pacer pacer, Function<FileCopier, CompletableFuture<T>> work) {
-        if (loop.isStopped()) {
-            return CompletableFuture.failedFuture(new CancellationException("the replica has stopped"));
-        }
-        CompletableFuture<T> copy = work.apply(new FileCopier(services, shard, files, pacer.until(loop::isStopped)));
-        copies.removeIf(CompletableFuture::isDone);
-        copies.add(copy.handle((_, _) -> Done.DONE));
-        return copy;
-    }
-
-    void failed(Throwable cause) {
+    @Override
+    public void failed(Throwable cause) {
         end(new Ending.Failed(cause));
     }
 
@@ -218,8 +223,7 @@ final class ReplicaRun implements StateMachine {
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));
-        copies.add(loop.finish(this::closeReplica));
-        return services.loop().adopt(CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new)));
+        return services.loop().adopt(CompletableFuture.allOf(upkeep.close(), loop.finish(this::closeReplica)));
     }
 
     @Override
@@ -257,7 +261,7 @@ final class ReplicaRun implements StateMachine {
             }
             answer.complete(value);
         } else if (Refusal.unwrap(failure) instanceof DamagedFileException damage) {
-            suspects.add(damage.file());
+            fileSet.suspect(damage.file());
             answer.completeExceptionally(
                     new Refusal(Refusal.Code.UNKNOWN, damage.getMessage() + "; it is being repaired"));
         } else {

@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.identity.RetiredLogs;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;

@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.StoredCheckpoint;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
@@ -23,8 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The real world, as one run of a replica sees it. */
-record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Replica.Factory factory)
-        implements ReplicaContext, Shards {
+record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory) implements ReplicaContext, Shards {
     private static final Logger LOG = LoggerFactory.getLogger(RunContext.class);
     private static final long UPGRADE_POLL_MS = 5_000;
 
@@ -128,12 +129,11 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
         return run.replaysAfterDispute;
     }
 
-    /** Not held to {@code copy.rate}: these copies must keep up with the clicks, whatever their rate. */
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
-        Pacer pacer = new Pacer(services.loop(), fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
-        return run.loop.adopt(Steps.done()
-                .thenComposeAsync(_ -> run.copy(pacer, copier -> copier.copy(node, file, mayStore)), services.loop()));
+
+        return run.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> run.upkeep.fetch(node, file, mayStore), services.loop()));
     }
 
     @Override
@@ -148,7 +148,7 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
 
     @Override
     public boolean hasGivenUpOn(String file) {
-        return run.recovered.lost().stream().anyMatch(lost -> lost.file().name().equals(file));
+        return run.fileSet.wasLostAtStart(file);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.FileCheck;
 import clickledger.core.io.FileRef;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,9 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.Outvoted;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.StoredCheckpoint;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;

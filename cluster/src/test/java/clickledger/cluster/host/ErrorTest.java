@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;
 import clickledger.raft.Payload;
 import java.io.IOException;

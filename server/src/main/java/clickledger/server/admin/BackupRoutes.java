@@ -1,6 +1,6 @@
 package clickledger.server.admin;
 
-import clickledger.cluster.host.RemoteReplica;
+import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.Wire;

@@ -1,6 +1,6 @@
 package clickledger.simulation.world;
 
-import clickledger.cluster.host.StoredCheckpoint;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;

@@ -2,7 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ClusterDefinition;
-import clickledger.cluster.host.Seeding;
+import clickledger.cluster.files.Seeding;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;

@@ -2,8 +2,8 @@ package clickledger.bench.rig.past;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.host.ColdProgress;
-import clickledger.cluster.host.Seeding;
+import clickledger.cluster.files.ColdProgress;
+import clickledger.cluster.files.Seeding;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.SavedShard;

@@ -1,8 +1,8 @@
 package clickledger.server.admin.retention;
 
-import clickledger.cluster.host.ColdProgress;
-import clickledger.cluster.host.ColdProgress.Position;
-import clickledger.cluster.host.StoredCheckpoint;
+import clickledger.cluster.files.ColdProgress;
+import clickledger.cluster.files.ColdProgress.Position;
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.clicks.archive.ArchiveNames;

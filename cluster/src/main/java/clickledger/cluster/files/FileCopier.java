@@ -1,6 +1,8 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.archive.ArchiveNames;
@@ -12,7 +14,6 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,19 +30,26 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Copies files and checkpoints from a shard's other replicas. It runs on the node's loop. */
-record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.Pace pace) {
+public record FileCopier(FileServices services, ShardFolder folder, FileStore store, Pacer.Pace pace) {
     private static final long TIMEOUT_MS = 5000;
     private static final long ASK_AGAIN_MS = 100;
     private static final int CHUNKS_IN_FLIGHT = 6;
 
     /** A checkpoint, and the node that has its files. */
-    record Offer(int node, StoredCheckpoint checkpoint) {}
+    public record Offer(int node, StoredCheckpoint checkpoint) {
+        boolean needs(List<NamedFile> files) {
+            Set<FileRef> listed = Set.copyOf(checkpoint.files());
+            return files.stream().allMatch(file -> file.isAmong(listed));
+        }
+    }
 
     /**
+     * What came of asking for a file.
+     *
      * @param lacking the nodes that said that they have no sound copy. Those that didn't answer may have one.
      * @param away whether one of them has a link to it, on a cold disk that may come back
      */
-    record Search(boolean copied, Set<Integer> lacking, boolean away) {
+    public record Search(boolean copied, Set<Integer> lacking, boolean away) {
         static final Search NONE = new Search(false, Set.of(), false);
 
         Search and(int node, Refusal.Code answer) {
@@ -72,7 +80,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
     /** Tries each replica in reach, {@code preferredNode} first. */
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
-        ColdProgress cold = new ColdProgress(services.machine().data(), shard);
+        ColdProgress cold = new ColdProgress(folder.disk(), folder.shard());
         return borrowFromAny(file, preferredNode)
                 .thenCompose(search -> !search.copied()
                         ? CompletableFuture.completedFuture(search)
@@ -87,7 +95,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     /** The same, for a store that is not the replica's folder. So this node may be the preferred one. */
-    CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
+    public CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
         CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
         Stream<Integer> self = Stream.of(preferredNode).filter(node -> node == services.self());
         for (int node : Stream.concat(self, sources().stream())
@@ -117,8 +125,28 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                 .thenCompose(_ -> copied);
     }
 
+    /** A copy of a cold file lands on the data disk, and stays there if the cold disk has failed. There is no room for them all. */
+    CompletableFuture<Boolean> ifRoomToReplace(FileRef file, Supplier<CompletableFuture<Boolean>> copy) {
+        return services.loop()
+                .blocking(() -> services.space().canSpare(file.sizeBytes()) || !folder.isAway(file))
+                .thenCompose(hasRoom -> hasRoom ? copy.get() : CompletableFuture.completedFuture(false));
+    }
+
+    /** The checkpoints of the replicas in reach. */
+    CompletableFuture<List<Offer>> offers() {
+        return Futures.each(sources(), this::offerOf)
+                .thenApply(offers -> offers.stream().flatMap(Optional::stream).toList());
+    }
+
+    boolean isRunningOn(int node) {
+        return services.peers().nodes().stream()
+                .filter(view -> view.member().id() == node)
+                .flatMap(view -> reportOf(view).stream())
+                .anyMatch(replica -> !replica.voters().isEmpty());
+    }
+
     /** The other nodes in reach that have a replica. */
-    List<Integer> sources() {
+    public List<Integer> sources() {
         return services.peers().nodes().stream()
                 .filter(node -> node.member().id() != services.self())
                 .filter(node -> reportOf(node).isPresent())
@@ -143,7 +171,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     /** Whether every checkpoint in reach that is at or past {@code minIndex} needs all these files, and there is one. */
-    CompletableFuture<Boolean> allNeed(List<NamedFile> files, long minIndex) {
+    public CompletableFuture<Boolean> allNeed(List<NamedFile> files, long minIndex) {
         return Futures.each(sources(), this::offerOf).thenApply(offers -> {
             List<Set<FileRef>> lists = offers.stream()
                     .flatMap(Optional::stream)
@@ -156,17 +184,14 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     /** The newest usable checkpoint in reach, if it is at or past {@code minIndex}. */
-    CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
-        return Futures.each(sources(), this::offerOf)
-                .thenApply(offers -> offers.stream()
-                        .flatMap(Optional::stream)
-                        .filter(offer -> offer.checkpoint().index() >= minIndex && usable.test(offer.checkpoint()))
-                        .max(Comparator.comparingLong(
-                                offer -> offer.checkpoint().index())));
+    public CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
+        return offers().thenApply(offers -> offers.stream()
+                .filter(offer -> offer.checkpoint().index() >= minIndex && usable.test(offer.checkpoint()))
+                .max(Comparator.comparingLong(offer -> offer.checkpoint().index())));
     }
 
     /** Whether copying a checkpoint would make these files needless. */
-    CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lostFiles, long minIndex) {
+    public CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lostFiles, long minIndex) {
         Set<FileRef> lost = Set.copyOf(lostFiles);
         return newestCheckpoint(minIndex, _ -> true).thenCompose(newest -> {
             if (newest.isEmpty()
@@ -192,17 +217,17 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     /** A part that it lacks is fetched into memory, since its own checkpoint may have other bytes under that name. */
     private CompletableFuture<Optional<List<FileRef>>> namedBy(FileRef part, int node) {
         NodeLoop loop = services.loop();
-        FileCheck check = new FileCheck(loop, new ShardFolder(services.machine().data(), shard), pace);
+        FileCheck check = new FileCheck(loop, folder, pace);
         return check.isIntact(part).thenCompose(same -> {
             FileStore holder = same ? store : new MemoryFileStore();
             CompletableFuture<?> fetched =
-                    same ? Steps.done() : new FileCopier(services, shard, holder, pace).borrowFromAny(part, node);
+                    same ? Steps.done() : new FileCopier(services, folder, holder, pace).borrowFromAny(part, node);
             return fetched.thenCompose(_ -> loop.blocking(() -> CheckpointPart.namedByIfSound(holder, part)));
         });
     }
 
-    CompletableFuture<Optional<Offer>> offerOf(int node) {
-        return ask(node, new FileSource.ReadCheckpoint(shard))
+    public CompletableFuture<Optional<Offer>> offerOf(int node) {
+        return ask(node, new FileSource.ReadCheckpoint(folder.shard()))
                 .handle((checkpoint, failure) ->
                         failure == null ? Optional.of(new Offer(node, checkpoint)) : Optional.empty());
     }
@@ -246,7 +271,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
     private Optional<ReplicaReport> reportOf(Peers.NodeView node) {
         return node.replicas().stream()
-                .filter(replica -> replica.shard().equals(shard))
+                .filter(replica -> replica.shard().equals(folder.shard()))
                 .findAny();
     }
 
@@ -272,7 +297,8 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
             for (;
                     askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
                     askedBytes += FileSource.CHUNK_BYTES) {
-                inFlight.add(ask(node, new FileSource.ReadChunk(shard, file, askedBytes, FileSource.CHUNK_BYTES)));
+                inFlight.add(
+                        ask(node, new FileSource.ReadChunk(folder.shard(), file, askedBytes, FileSource.CHUNK_BYTES)));
             }
             return inFlight.removeFirst()
                     .thenCompose(chunk -> services.loop().blocking(() -> write(chunk.bytes())))
@@ -281,7 +307,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
         CompletableFuture<Done> finish(BooleanSupplier mayStore) {
             if ((int) crc.getValue() != file.crc32c()) {
-                services.transport().send(node, new FileSource.Suspect(shard, file.name()));
+                services.transport().send(node, new FileSource.Suspect(folder.shard(), file.name()));
                 throw new Refusal(Refusal.Code.NOT_FOUND, "node " + node + " has other bytes in " + file.name());
             }
             if (!mayStore.getAsBoolean()) {

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Checkpoint;

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

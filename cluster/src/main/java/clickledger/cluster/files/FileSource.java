@@ -1,6 +1,7 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Gives other nodes this node's checkpoints and files. It needs no running replica, and no quorum. Only a file that it
  * knows it can't give is {@code NOT_FOUND}, since the caller may then do without it.
  */
-final class FileSource {
+public final class FileSource {
     /** Under half of the smallest heap region, or the collector would give each chunk a region of its own. */
     static final int CHUNK_BYTES = 480 << 10;
 
@@ -33,7 +34,7 @@ final class FileSource {
     private static final int MAX_WAITING_READS = 256;
 
     private final NodeLoop loop;
-    private final Function<ShardId, @Nullable ReplicaKeeper> keepers;
+    private final Function<ShardId, @Nullable Holder> holders;
 
     // Confined to the loop.
     private final ArrayDeque<CompletableFuture<Done>> waiting = new ArrayDeque<>();
@@ -62,25 +63,34 @@ final class FileSource {
     @Format("files.suspect")
     record Suspect(ShardId shard, String file) implements Request<Done> {}
 
-    private FileSource(NodeLoop loop, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
-        this.loop = loop;
-        this.keepers = keepers;
+    /** A replica of this node, running or not. */
+    public interface Holder {
+        FileSet files();
+
+        /** Its checkpoint, unless it has none or knows that it is wrong. For any thread. */
+        @Nullable
+        StoredCheckpoint offer();
     }
 
-    static void serve(HostServices services, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
-        FileSource source = new FileSource(services.loop(), keepers);
+    private FileSource(NodeLoop loop, Function<ShardId, @Nullable Holder> holders) {
+        this.loop = loop;
+        this.holders = holders;
+    }
+
+    public static void serve(FileServices services, Function<ShardId, @Nullable Holder> holders) {
+        FileSource source = new FileSource(services.loop(), holders);
         Transport transport = services.transport();
         transport.serve(ReadCheckpoint.class, (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read)));
         transport.serve(
                 ReadChunk.class, (_, read) -> Steps.done().thenComposeAsync(_ -> source.inTurn(read), services.loop()));
         transport.serve(Suspect.class, (_, suspect) -> {
-            source.keeper(suspect.shard()).suspects.add(suspect.file());
+            source.holder(suspect.shard()).files().suspect(suspect.file());
             return Steps.done();
         });
     }
 
     private StoredCheckpoint checkpoint(ReadCheckpoint read) {
-        StoredCheckpoint checkpoint = keeper(read.shard()).offer();
+        StoredCheckpoint checkpoint = holder(read.shard()).offer();
         if (checkpoint == null) {
             throw new Refusal(Refusal.Code.NOT_FOUND, read.shard() + " has no checkpoint here");
         }
@@ -109,20 +119,20 @@ final class FileSource {
     }
 
     private Chunk chunk(ReadChunk read) {
-        ReplicaKeeper keeper = keeper(read.shard());
+        ShardFolder folder = holder(read.shard()).files().folder();
         FileRef file = read.file();
         if (file.name().contains("/") || file.name().startsWith(".")) {
             throw new Refusal(Refusal.Code.INVALID, "not a file name: " + file.name());
         }
         try {
-            if (!keeper.folder.hasSizeOf(file)) {
-                if (keeper.folder.isAway(file)) {
+            if (!folder.hasSizeOf(file)) {
+                if (folder.isAway(file)) {
                     throw new Refusal(AWAY, file + " is on a cold disk that is away");
                 }
                 throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here");
             }
             int length = Math.clamp(file.sizeBytes() - read.offset(), 0, read.maxBytes());
-            return new Chunk(keeper.folder.disk().read(keeper.folder.pathOf(file.name()), read.offset(), length));
+            return new Chunk(folder.disk().read(folder.pathOf(file.name()), read.offset(), length));
         } catch (UnreadableException | NoSuchFileException | AccessDeniedException e) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here: " + e.getMessage());
         } catch (IOException e) {
@@ -130,11 +140,11 @@ final class FileSource {
         }
     }
 
-    private ReplicaKeeper keeper(ShardId shard) {
-        ReplicaKeeper keeper = keepers.apply(shard);
-        if (keeper == null) {
+    private Holder holder(ShardId shard) {
+        Holder holder = holders.apply(shard);
+        if (holder == null) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no replica here now");
         }
-        return keeper;
+        return holder;
     }
 }

@@ -1,16 +1,19 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ManualNodeLoop;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.machine.WatchedCalls;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
@@ -22,13 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Days of scrubbing in a time of its own, at a rate at which the whole pass takes about five of them. */
-class ReplicaScrubTest {
+class ScrubberTest {
     private static final ShardId SHARD = ShardId.click(0);
     private static final long HOUR_MS = 3_600_000;
     private static final long DAY_MS = 24 * HOUR_MS;
@@ -47,7 +49,7 @@ class ReplicaScrubTest {
     private ShardFolder folder;
     private FileStore store;
     private SimulatedDisk peer;
-    private List<String> reported = List.of();
+    private FileSet fileSet;
     private long readBytes;
     private int partsParsed;
     private int stops;
@@ -183,14 +185,14 @@ class ReplicaScrubTest {
 
         assertThat(checkedAtMs)
                 .containsKeys(archive.getFirst().name(), archive.getLast().name());
-        assertThat(reported).containsExactly("a-new-run");
+        assertThat(fileSet.status().lacking()).containsExactly("a-new-run");
         assertThat(stops).isZero();
 
         peer = away;
         loop.runFor(HOUR_MS);
 
         assertThat(copied).containsExactly("a-new-run");
-        assertThat(reported).isEmpty();
+        assertThat(fileSet.status().lacking()).isEmpty();
     }
 
     @Test
@@ -200,33 +202,35 @@ class ReplicaScrubTest {
         stored.flipBit(folder.pathOf(old.name()));
         start();
         loop.runFor(DAY_MS);
-        reported = List.of();
 
         start();
         loop.runFor(HOUR_MS);
 
-        assertThat(reported).containsExactly(old.name());
+        assertThat(fileSet.status().lacking()).containsExactly(old.name());
     }
 
     @Test
-    void aFileThatTheCensusFetchesWhileItsCheckWaitsForThePaceIsNotCopiedAgain() throws IOException {
+    void aFileThatTheScanFetchesWhileItsCheckWaitsForThePaceIsNotCopiedAgain() throws IOException {
         run = new Run();
-        ReplicaScrub scrub = new ReplicaScrub(loop, folder, store, new Pacer(loop, RATE), run);
-        List<FileRef> absent = archive.subList(0, 2);
+
+        List<FileRef> absent = List.of(archive.getFirst(), archive.getLast());
         List<CompletableFuture<?>> checks = new ArrayList<>();
         for (FileRef file : absent) {
             stored.delete(folder.pathOf(file.name()));
-            checks.add(scrub.check(NamedFile.find(store, listed, file.name()).orElseThrow(), _ -> loop.after(5000)));
+            checks.add(run.repairs.verify(
+                    NamedFile.find(store, listed, file.name()).orElseThrow(), _ -> loop.after(5000)));
         }
         loop.runFor(1000);
 
-        String fetched = folder.pathOf(absent.getFirst().name());
-        stored.replace(fetched, peer.peek(fetched));
-        scrub.copied(absent.getFirst());
+        checks.add(run.repairs.fetchAbsent(
+                NamedFile.find(store, listed, absent.getFirst().name())
+                        .orElseThrow()
+                        .listed()));
         loop.runUntil(() -> checks.stream().allMatch(CompletableFuture::isDone));
 
         assertThat(checks).noneMatch(CompletableFuture::isCompletedExceptionally);
-        assertThat(copied).containsExactly(absent.getLast().name());
+        assertThat(copied)
+                .containsExactly(absent.getFirst().name(), absent.getLast().name());
     }
 
     @Test
@@ -255,7 +259,12 @@ class ReplicaScrubTest {
     private void start() {
         run = new Run();
         Pacer pacer = new Pacer(loop, RATE);
-        new ReplicaScrub(loop, folder, store, pacer, run).start(List.of(), pacer.until(run::hasEnded));
+        Run started = run;
+        Scrubber scrubber = new Scrubber(run.scope, pacer, run.repairs, run.record, run);
+        Futures.orLog(run.record.load().thenRun(() -> {
+            started.repairs.start(pacer.until(started::hasEnded), scrubber.pace);
+            scrubber.start();
+        }));
     }
 
     private FileStore files() {
@@ -293,15 +302,26 @@ class ReplicaScrubTest {
     }
 
     /** It ends when the next starts. */
-    private final class Run implements ReplicaScrub.Subject {
+    private final class Run implements FileUpkeep.Owner, RepairQueue.Cures {
+        final RunScope scope;
+        final ScrubRecord record;
+        final RepairQueue repairs;
+
+        Run() {
+            fileSet = new FileSet(folder);
+            scope = new RunScope(loop, fileSet, store, this::hasEnded);
+            record = new ScrubRecord(scope);
+            repairs = new RepairQueue(scope, this, record);
+        }
+
         @Override
         public boolean hasEnded() {
             return !equals(run);
         }
 
         @Override
-        public <T> CompletableFuture<T> blocking(Callable<T> work) {
-            return loop.blocking(work);
+        public void failed(Throwable cause) {
+            throw new AssertionError(cause);
         }
 
         @Override
@@ -311,7 +331,7 @@ class ReplicaScrubTest {
         }
 
         @Override
-        public CompletableFuture<Boolean> copyAgain(FileRef file) {
+        public CompletableFuture<Boolean> fetch(FileRef file) {
             return loop.blocking(() -> {
                 if (peer != null) {
                     stored.replace(folder.pathOf(file.name()), peer.peek(folder.pathOf(file.name())));
@@ -323,19 +343,22 @@ class ReplicaScrubTest {
         }
 
         @Override
-        public CompletableFuture<?> stopIfCurable(NamedFile damaged) {
+        public CompletableFuture<?> restartIfItMayHelp(NamedFile damaged) {
             stops++;
             return Steps.done();
         }
 
         @Override
-        public void reportMend(String what) {
-            throw new AssertionError(what);
+        public void repairedCheckpoint() {
+            throw new AssertionError("the checkpoint is sound");
         }
 
         @Override
-        public void reportUnrepaired(List<String> names) {
-            reported = names;
+        public void repairedFile(String name) {}
+
+        @Override
+        public List<String> overdueFiles() {
+            return List.of();
         }
     }
 }

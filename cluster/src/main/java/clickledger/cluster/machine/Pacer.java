@@ -1,6 +1,5 @@
-package clickledger.cluster.host;
+package clickledger.cluster.machine;
 
-import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.replica.Done;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /** Holds the work that shares it to a number of bytes a second. It runs on the node's loop. */
-final class Pacer {
+public final class Pacer {
     private static final long NANOS_PER_MS = 1_000_000;
 
     private final NodeLoop loop;
@@ -16,14 +15,14 @@ final class Pacer {
     private long freeAtNanos = Long.MIN_VALUE;
 
     /** Is told the bytes of each piece of work, and says when to go on. It fails once the work is no longer wanted. */
-    interface Pace extends IntFunction<CompletableFuture<Done>> {}
+    public interface Pace extends IntFunction<CompletableFuture<Done>> {}
 
-    Pacer(NodeLoop loop, long bytesPerSecond) {
+    public Pacer(NodeLoop loop, long bytesPerSecond) {
         this.loop = loop;
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    Pace until(BooleanSupplier cancelled) {
+    public Pace until(BooleanSupplier cancelled) {
         return bytes -> {
             if (cancelled.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new CancellationException("the replica is stopping"));

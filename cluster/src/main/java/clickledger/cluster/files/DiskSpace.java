@@ -1,11 +1,11 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Whether the data disk's free space has fallen to the reserve. */
-final class DiskSpace {
+public final class DiskSpace {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
     private final Disk disk;
@@ -13,30 +13,30 @@ final class DiskSpace {
     private volatile long freeBytes;
     private volatile boolean low;
 
-    DiskSpace(Disk disk, long reserveBytes) {
+    public DiskSpace(Disk disk, long reserveBytes) {
         this.disk = disk;
         this.reserveBytes = reserveBytes;
     }
 
-    long freeBytes() {
+    public long freeBytes() {
         return freeBytes;
     }
 
-    long reserveBytes() {
+    public long reserveBytes() {
         return reserveBytes;
     }
 
-    boolean isLow() {
+    public boolean isLow() {
         return low;
     }
 
     /** Whether it would still be well above the reserve with so much more on it. It waits for the disk. */
-    boolean canSpare(long bytes) {
+    public boolean canSpare(long bytes) {
         return disk.freeBytes() - bytes >= reserveBytes + reserveBytes / 5;
     }
 
     /** It takes a tenth more to recover, so that trimming a log doesn't flip the answer back and forth. */
-    void measure() {
+    public void measure() {
         freeBytes = disk.freeBytes();
         boolean lowNow = freeBytes < (low ? reserveBytes + reserveBytes / 10 : reserveBytes);
         if (lowNow != low) {

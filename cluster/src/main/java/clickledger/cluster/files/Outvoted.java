@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.core.io.Format;
 import clickledger.core.replica.Derived;
@@ -11,9 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param index the checkpoint's, so that a note which a crash has left behind doesn't count against the next
  */
 @Format("files.outvoted")
-record Outvoted(
-        long index, Derived kind, String reason, @Nullable String disguisedFile) {
-    Ending.Disowned ending() {
-        return new Ending.Disowned(kind, reason, true, disguisedFile);
-    }
-}
+public record Outvoted(
+        long index, Derived kind, String reason, @Nullable String disguisedFile) {}

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.core.io.FileRef;
@@ -22,7 +22,7 @@ public record StoredCheckpoint(Base base, byte[] state, List<FileRef> files) {
         return new ShardFolder(disk, shard).usable();
     }
 
-    long index() {
+    public long index() {
         return base.index();
     }
 

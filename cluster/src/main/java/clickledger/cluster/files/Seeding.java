@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.DiskLabel;

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.machine;
 
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -9,28 +9,28 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Loops over steps that finish later, in constant stack and memory. */
-final class Steps {
+public final class Steps {
     private Steps() {}
 
     /** Takes one step after another while {@code more} holds, and ends at the first failure. */
-    static CompletableFuture<Done> repeat(BooleanSupplier more, Supplier<CompletableFuture<?>> step) {
+    public static CompletableFuture<Done> repeat(BooleanSupplier more, Supplier<CompletableFuture<?>> step) {
         CompletableFuture<Done> all = new CompletableFuture<>();
         goOn(more, step, all);
         return all;
     }
 
     /** Takes items off the queue until it is empty. A step may add more. */
-    static <T> CompletableFuture<Done> drain(Deque<T> queue, Function<T, CompletableFuture<?>> step) {
+    public static <T> CompletableFuture<Done> drain(Deque<T> queue, Function<T, CompletableFuture<?>> step) {
         return repeat(() -> !queue.isEmpty(), () -> step.apply(queue.removeFirst()));
     }
 
     /** Runs {@code last} once the work has ended either way, and then gives the work's outcome. */
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
-    static <T> CompletableFuture<T> andFinally(CompletableFuture<T> work, Supplier<CompletableFuture<?>> last) {
+    public static <T> CompletableFuture<T> andFinally(CompletableFuture<T> work, Supplier<CompletableFuture<?>> last) {
         return work.handle((_, _) -> last.get()).thenCompose(ending -> ending).thenCompose(_ -> work);
     }
 
-    static CompletableFuture<Done> done() {
+    public static CompletableFuture<Done> done() {
         return CompletableFuture.completedFuture(Done.DONE);
     }
 

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Where one replica keeps its checkpoint and files. Its calls wait for the disk, unless they say otherwise. */
-final class ShardFolder {
+public final class ShardFolder {
     private static final int FORMAT = 2;
 
     /** The content of the file {@code copying}. Release 0.2.0 left it empty, and kept nothing that a copy replaced. */
@@ -33,20 +34,20 @@ final class ShardFolder {
     private volatile @Nullable Outvoted outvoted;
     private volatile boolean damaged;
 
-    ShardFolder(Disk disk, ShardId shard) {
+    public ShardFolder(Disk disk, ShardId shard) {
         this.disk = disk;
         this.shard = shard;
     }
 
-    static String filesOf(ShardId shard) {
+    public static String filesOf(ShardId shard) {
         return shard + "/files";
     }
 
-    ShardId shard() {
+    public ShardId shard() {
         return shard;
     }
 
-    Disk disk() {
+    public Disk disk() {
         return disk;
     }
 
@@ -55,18 +56,18 @@ final class ShardFolder {
         return filesOf(shard) + "/" + file;
     }
 
-    Disk.Store openStore() {
+    public Disk.Store openStore() {
         return disk.openStore(filesOf(shard));
     }
 
     /** The checkpoint last read or written, unless a copy is replacing its files. It doesn't wait. */
     @Nullable
-    StoredCheckpoint checkpoint() {
+    public StoredCheckpoint checkpoint() {
         return checkpoint;
     }
 
     /** The files that the {@link #checkpoint} names itself, and not through a part. It doesn't wait. */
-    List<FileRef> listedFiles() {
+    public List<FileRef> listedFiles() {
         StoredCheckpoint known = checkpoint;
         return known == null ? List.of() : known.files();
     }
@@ -76,7 +77,7 @@ final class ShardFolder {
     }
 
     /** Reads the checkpoint again. A damaged one stays, since it may be the only one and a later read may succeed. */
-    synchronized void load() throws IOException {
+    public synchronized void load() throws IOException {
         checkpoint = null;
         damaged = false;
         try {
@@ -92,11 +93,11 @@ final class ShardFolder {
 
     /** The note against its checkpoint that the last {@link #load} found, until another replaces that. It doesn't wait. */
     @Nullable
-    Outvoted outvoted() {
+    public Outvoted outvoted() {
         return outvoted;
     }
 
-    synchronized Done writeOutvoted(Outvoted note) throws IOException {
+    public synchronized Done writeOutvoted(Outvoted note) throws IOException {
         SmallFile.write(disk, outvotedPath(), FORMAT, note);
         return Done.DONE;
     }
@@ -121,19 +122,19 @@ final class ShardFolder {
     }
 
     /** Whether the last {@link #load} met a damaged checkpoint. It doesn't wait. */
-    boolean hasDamagedCheckpoint() {
+    public boolean hasDamagedCheckpoint() {
         return damaged;
     }
 
     /** Before a replica starts without it, and changes the files that it names. */
-    synchronized Done deleteCheckpoint() throws IOException {
+    public synchronized Done deleteCheckpoint() throws IOException {
         checkpoint = null;
         disk.delete(shard + "/checkpoint");
         return Done.DONE;
     }
 
     /** Writes the checkpoint again if the stored one is not sound, and says whether it had to. */
-    synchronized boolean mendCheckpoint() throws IOException {
+    synchronized boolean repairCheckpoint() throws IOException {
         StoredCheckpoint known = checkpoint;
         if (known == null || isStoredSoundly()) {
             return false;
@@ -156,7 +157,7 @@ final class ShardFolder {
         return Done.DONE;
     }
 
-    synchronized void writeCheckpoint(StoredCheckpoint next) throws IOException {
+    public synchronized void writeCheckpoint(StoredCheckpoint next) throws IOException {
         SmallFile.write(disk, shard + "/checkpoint", FORMAT, next);
         if (disk.exists(outvotedPath())) {
             disk.delete(outvotedPath());
@@ -197,13 +198,13 @@ final class ShardFolder {
     }
 
     /** Its own checkpoint, also while a copy has set that aside. Nothing if it is damaged. */
-    synchronized Optional<StoredCheckpoint> beforeCopy() throws IOException {
+    public synchronized Optional<StoredCheckpoint> beforeCopy() throws IOException {
         String path = disk.exists(shard + "/checkpoint") ? shard + "/checkpoint" : displaced() + "/" + OWN_CHECKPOINT;
         return SmallFile.readUnlessDamaged(disk, path, FORMAT, StoredCheckpoint.class);
     }
 
     /** Reads the files of {@link #beforeCopy}. It doesn't wait. */
-    FileStore filesBeforeCopy(FileStore current) {
+    public FileStore filesBeforeCopy(FileStore current) {
         return new FileStore() {
             @Override
             public void read(String name, long position, byte[] into, int offset, int length) {
@@ -242,7 +243,7 @@ final class ShardFolder {
     }
 
     /** Leaves no checkpoint, and no copy under way, so that the replica starts from the log's first entry. */
-    synchronized Done startAfresh() throws IOException {
+    public synchronized Done startAfresh() throws IOException {
         var _ = undoCopy();
         disk.delete(shard + "/copying");
         disk.delete(outvotedPath());
@@ -269,7 +270,7 @@ final class ShardFolder {
     }
 
     /** Whether a copy has set aside files of its own, which {@link #undoCopy} would put back. */
-    boolean isUndoable() {
+    public boolean isUndoable() {
         return disk.sizeBytes(shard + "/copying") == UNDOABLE.length;
     }
 
@@ -287,13 +288,23 @@ final class ShardFolder {
         return shard + "/displaced";
     }
 
-    boolean isCopying() {
+    public boolean isCopying() {
         return disk.exists(shard + "/copying");
     }
 
     /** It fails on an error that may pass. */
     boolean hasSizeOf(FileRef file) throws IOException {
         return readableBytes(pathOf(file.name())) == file.sizeBytes();
+    }
+
+    List<FileRef> absentAmong(List<FileRef> files) throws IOException {
+        List<FileRef> absent = new ArrayList<>();
+        for (FileRef file : files) {
+            if (!hasSizeOf(file)) {
+                absent.add(file);
+            }
+        }
+        return absent;
     }
 
     /** Whether there is nothing to read under that name, as when its cold disk is away. */
@@ -304,11 +315,6 @@ final class ShardFolder {
     /** Whether it is a link whose target is absent, which may well come back. */
     boolean isAway(FileRef file) throws IOException {
         return lacks(file) && disk.exists(pathOf(file.name()));
-    }
-
-    /** A copy of a cold file lands on the data disk, and stays there if the cold disk has failed. There is no room for them all. */
-    boolean hasNoRoomToReplace(FileRef file, DiskSpace space) throws IOException {
-        return !space.canSpare(file.sizeBytes()) && isAway(file);
     }
 
     /**
@@ -352,7 +358,7 @@ final class ShardFolder {
     }
 
     /** The folder itself goes once the log has. What a replica never writes stays. */
-    synchronized void delete() throws IOException {
+    public synchronized void delete() throws IOException {
         deleteCheckpoint();
         disk.delete(shard + "/copying");
         disk.delete(displaced());

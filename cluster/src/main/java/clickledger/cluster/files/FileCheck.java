@@ -1,6 +1,8 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Pacer;
+import clickledger.cluster.machine.Steps;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Refusal;
@@ -14,7 +16,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
-record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
+public record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     static final int PIECE_BYTES = 4 << 20;
 
     /** What a read counts for at least, so that many small files are paced too. */
@@ -33,8 +35,8 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
         return read(new Reading(file, null));
     }
 
-    /** As {@link ChecksummedFiles} takes it, if the file is intact. */
-    CompletableFuture<OptionalLong> secondChecksum(FileRef file) {
+    /** Its CRC-32, if the file is intact. */
+    public CompletableFuture<OptionalLong> secondChecksum(FileRef file) {
         CRC32 second = new CRC32();
         return read(new Reading(file, second))
                 .thenApply(intact -> intact ? OptionalLong.of(second.getValue()) : OptionalLong.empty());

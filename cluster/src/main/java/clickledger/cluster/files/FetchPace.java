@@ -1,9 +1,9 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 /**
  * How fast a replica fetches its shard's new files. At full speed, the copies of one segment fill the network and the
  * processors for a moment, and every click waits. So a file takes a third of the time since the one before it: that keeps
- * up with any rate of clicks, and speeds up by itself through a backlog. Confined to the replica's loop.
+ * up with any rate of clicks, and speeds up by itself through a backlog. It runs on the node's loop.
  */
 final class FetchPace {
     static final long SLOWEST_BYTES_PER_SECOND = 12 << 20;

@@ -1,0 +1,178 @@
+package clickledger.cluster.files;
+
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Steps;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the files of other replicas' checkpoints into a stopped replica's folder, in rounds. It runs on the node's loop. */
+public final class CheckpointCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
+
+    /** For how long it waits for a voter that is away or behind, and may have or yet write a file that all the others lack. */
+    private static final long PATIENCE_MS = 600_000;
+
+    private static final long ROOM_PAUSE_MS = 500;
+    private static final long ROOM_WARNING_MS = 60_000;
+
+    private final FileSet files;
+    private final ShardFolder folder;
+    private final StartProgress progress;
+    private final FileCopier copier;
+    private final FileWalk walk;
+    private final NodeLoop loop;
+    private final Supplier<List<Integer>> voters;
+    private final boolean waitsForRoom;
+
+    /** What its checkpoint listed before the copy. */
+    private final Set<FileRef> ownFiles;
+
+    /** Whether that names files that are lost. Another replica may have other bytes under their names. */
+    private final boolean ownIsBroken;
+
+    /** The nodes that said of each file which this round could not get that they lack it too. */
+    private final Set<Integer> lackingAll = new HashSet<>();
+
+    /** Whether it is to take the place of a replica whose link may be the only way to a file that this round lacks. */
+    private boolean wouldDropLinks;
+
+    CheckpointCopy(
+            FileSet files, FileCopier copier, FileWalk walk, Supplier<List<Integer>> voters, boolean waitsForRoom) {
+        this.files = files;
+        this.copier = copier;
+        this.walk = walk;
+        this.voters = voters;
+        this.waitsForRoom = waitsForRoom;
+        folder = files.folder();
+        progress = files.progress();
+        loop = copier.services().loop();
+        ownFiles = Set.copyOf(folder.listedFiles());
+        ownIsBroken = !walk.lost.isEmpty();
+    }
+
+    /** One round. It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
+    public CompletableFuture<Done> fetchAll(FileCopier.Offer offer) {
+        walk.isCopying = true;
+        wouldDropLinks = false;
+        lackingAll.clear();
+        lackingAll.addAll(copier.sources());
+        return walk.walk(
+                offer.checkpoint().files(),
+                named -> progress.has(named.file()),
+                named -> awaitRoomFor(named.file()).thenCompose(_ -> fetch(named, offer.node())));
+    }
+
+    /**
+     * Whether what the last round lacks is lost to the whole shard. The others serve without such a file, and waiting for it would
+     * only leave them alone.
+     *
+     * @param minIndex that of the oldest checkpoint that would do
+     */
+    public CompletableFuture<Boolean> hasAllThereIs(FileCopier.Offer offer, long minIndex) {
+        List<NamedFile> lost = List.copyOf(walk.lost);
+        if (wouldDropLinks
+                || !lackingAll.containsAll(copier.sources())
+                || walk.lostFiles().stream().anyMatch(files::isWrong)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return copier.offers().thenApply(offers -> {
+            List<FileCopier.Offer> usable = offers.stream()
+                    .filter(other -> other.checkpoint().index() >= minIndex)
+                    .toList();
+            if (usable.isEmpty() || !usable.stream().allMatch(other -> other.needs(lost))) {
+                return false;
+            }
+            // A running replica that has yet to get so far also lacks the file, but will write it.
+            Set<Integer> haveLostThem = new HashSet<>(lackingAll);
+            haveLostThem.removeIf(node -> copier.isRunningOn(node)
+                    && offers.stream()
+                            .noneMatch(other -> other.node() == node
+                                    && (other.checkpoint().index()
+                                                    >= offer.checkpoint().index()
+                                            || other.needs(lost))));
+            long nowMs = loop.elapsedMs();
+            long sinceMs = lost.stream()
+                    .mapToLong(named -> progress.awaitedSinceMs.computeIfAbsent(named.file(), _ -> nowMs))
+                    .max()
+                    .orElse(nowMs);
+            return copier.areAllOtherVoters(haveLostThem, voters.get()) || nowMs - sinceMs >= PATIENCE_MS;
+        });
+    }
+
+    /** Puts its own checkpoint back, which may be the best that is left. */
+    public CompletableFuture<Done> undo() {
+        return loop.blocking(folder::undoCopy).thenApply(undone -> {
+            if (undone) {
+                progress.forgetFiles();
+            }
+            return Done.DONE;
+        });
+    }
+
+    /**
+     * Its own files are kept, since the source may be lost before the copy is whole. One that both checkpoints name stays in place
+     * until a sound one has come, since there may be none.
+     */
+    private CompletableFuture<Boolean> fetch(NamedFile named, int node) {
+        FileRef file = named.file();
+        progress.copied.remove(file.name());
+        if (named.isAmong(ownFiles)) {
+            return loop.blocking(() -> folder.dropForeignLink(file))
+                    .thenCompose(_ -> copier.ifRoomToReplace(file, () -> search(file, node)));
+        }
+        return loop.blocking(() -> {
+                    if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
+                        folder.displace(file.name());
+                    }
+                    return Done.DONE;
+                })
+                .thenCompose(_ -> search(file, node));
+    }
+
+    private CompletableFuture<Boolean> search(FileRef file, int node) {
+        return copier.copyFromAny(file, node).thenApply(search -> {
+            if (search.copied()) {
+                progress.copied.put(file.name(), file);
+                files.replacedWrong(file);
+            } else {
+                lackingAll.retainAll(search.lacking());
+                wouldDropLinks |= search.away() && !copier.isVoter();
+            }
+            return search.copied();
+        });
+    }
+
+    /** A replica that a move brings here leaves the reserve to the node's others. A voter never waits: a majority may need it. */
+    private CompletableFuture<Done> awaitRoomFor(FileRef file) {
+        AtomicBoolean fits = new AtomicBoolean();
+        return Steps.repeat(
+                () -> !fits.get()
+                        && waitsForRoom
+                        && !voters.get().contains(copier.services().self())
+                        && !copier.isVoter(),
+                () -> loop.blocking(() -> copier.services().space().canSpare(file.sizeBytes()))
+                        .thenCompose(spare -> {
+                            fits.set(spare);
+                            return spare ? Steps.done() : pauseForRoom();
+                        }));
+    }
+
+    private CompletableFuture<Done> pauseForRoom() {
+        if (loop.elapsedMs() >= progress.nextRoomWarningMs) {
+            progress.nextRoomWarningMs = loop.elapsedMs() + ROOM_WARNING_MS;
+            LOG.warn(
+                    "{} waits for room on the data disk, since its copy would come too near disk.reserve."
+                            + " Grow the disk, or take back the change of the nodes or replicas",
+                    folder.shard());
+        }
+        return loop.after(ROOM_PAUSE_MS).thenCompose(_ -> copier.pace().apply(0));
+    }
+}
