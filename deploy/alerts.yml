@@ -173,6 +173,13 @@ groups:
           summary: "{{ $labels.instance }} found a wrong {{ $labels.kind }} in {{ $labels.shard }}, and has mended it."
           runbook: docs/runbooks.md#statemended
 
+      - alert: RowsSetAside
+        expr: clickledger_set_aside_histories > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has set aside clicks or verdicts that the cluster may have confirmed, and lacks."
+          runbook: docs/runbooks.md#rowssetaside
+
       - alert: ReplicaHalted
         expr: clickledger_halted_replicas > 0
         for: 5m

@@ -1,5 +1,7 @@
 # A drained replica filled its disk with a copy, and never went
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 The fix for [a drained witness](2027-01-07-fork-witness-drained.md) brought it.
 
 **Found by** the independent check of that fix, made by a model, on real nodes.

@@ -1,5 +1,7 @@
 # A drained witness that was low on disk deleted a fork's only copy
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** the independent check of the fix for [a drained witness](2027-01-07-fork-witness-drained.md), made by a model, on real nodes. The other cases were found by reading.
 
 **How it showed.** After a fork one node alone has 200 confirmed clicks. It is drained while away, and the leader's log moves past its end. It returns below `disk.reserve`, and deletes its replica at once.

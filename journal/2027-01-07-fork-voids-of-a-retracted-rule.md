@@ -1,5 +1,7 @@
 # After a fork, the rescued voids of a retracted rule stood
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** the independent check of the fixes, made by a model.
 
 **How it shows.** A rule voids 200 clicks in the history that loses a [fork](../docs/internals/forks.md), and is retracted in the one that wins. The holder returns, and stores the clicks and their voids again.

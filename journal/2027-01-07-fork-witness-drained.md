@@ -1,5 +1,7 @@
 # A fork's losing side was deleted if its node had been drained
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a reading of the fix for [a machine that was put back](2027-01-07-machine-put-back.md), made by a model, and shown in the simulation.
 
 **How it showed.** The only node with the losing history is down, and is drained. It returns, is told that its replicas are unwanted, and deletes them with the confirmed clicks.

@@ -1,5 +1,7 @@
 # A fork loses a confirmed void with no time, if it is the last entry (open)
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** an independent reading of the changed tests, made by a model. A test's expectation had been changed from one billed click to two.
 
 **How it shows.** A void with no `event_time` is confirmed, and is the last entry of a history that loses a fork. Its holder returns when the click has left the horizon.

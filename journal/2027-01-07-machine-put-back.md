@@ -1,5 +1,7 @@
 # A machine that was put back erased confirmed clicks
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a fault test, and shown again by the independent check of histories, made by a model (K72).
 
 **How it showed.** Node 3 is down while nodes 1 and 2 confirm clicks. Node 2 is put back from an image, configuration and all, and starts with node 3 while node 1 is away.

@@ -1,5 +1,7 @@
 # A node that returned from a fork was ready before its clicks were stored again
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** an independent reading of the tests, made by a model: `LostMachinesTest` waited for `rescued/` to go, so no test showed this known issue.
 
 **How it showed.** The only holder of some confirmed clicks returns and says that it is ready. A day that is cut just then lacks them, and they are on the next day's invoice.

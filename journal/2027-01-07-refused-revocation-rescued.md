@@ -1,5 +1,7 @@
 # A revocation that was refused was rescued
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a reading of the [rescue of revocations](2027-01-07-revocation-lost-in-a-fork.md), made by a model, and shown in unit tests.
 
 **How it showed.** A revocation is answered 404, and its replica later drops the entry. The rescue repeats it on the token that has that name in the surviving history.

@@ -1,5 +1,7 @@
 # A fork lost a token's revocation
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a reading of the fix for [a machine that was put back](2027-01-07-machine-put-back.md), and shown in the simulation. A revocation is confirmed by two nodes. One loses it from its disk, and serves with the third while the other is away. Once all are back, the control shard lists the token as valid.
 
 **Cause.** The control shard rescued nothing from the losing history.

@@ -1,5 +1,7 @@
 # An undo missed a rescued void that was on its way to the log
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a reading of the fix for [a void that was stored behind its undo](2027-01-07-void-stored-behind-its-undo.md), made by a model. It has been shown only in unit tests.
 
 **How it showed.** A returning node rescues a void. While the leader looks up the void's click, a `retract_if_found` with its key finds no void, and says so. The void is then stored, and the click is not billed.

@@ -1,5 +1,7 @@
 # A void that was never committed was stored hours later, behind its undo
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** the independent check of the fixes, made by a model. It came with the [rescue of dropped rows](2027-01-07-machine-put-back.md).
 
 **How it shows.** A leader is cut off and crashes, and its last voids are answered `unknown`. An hour later they are undone with `retract_if_found`, which finds none. The node returns, and the clicks become void.

@@ -1,5 +1,7 @@
 # A fork's witness drops a log that it has set aside
 
+Superseded by [rows that are set aside](decisions/set-aside.md).
+
 **Found by** a reading of the fix for [a drained witness](2027-01-07-drained-witness-low-on-disk.md), made by a model, and shown in the simulation.
 
 **How it shows.** After a fork one node alone has some confirmed clicks. It returns with a damaged log, sets that aside, catches up, and deletes it. The clicks that only the log held are not billed.

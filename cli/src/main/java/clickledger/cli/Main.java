@@ -22,6 +22,7 @@ import clickledger.cli.members.InitCommand;
 import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.NodeCommand;
 import clickledger.cli.status.ClockCommand;
+import clickledger.cli.status.SetAsideCommand;
 import clickledger.cli.status.StatusCommand;
 import clickledger.cli.status.UpgradeCommand;
 import clickledger.cli.token.TokenCommand;
@@ -65,6 +66,7 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             GapCommand.class,
             ClockCommand.class,
+            SetAsideCommand.class,
             NodeCommand.class,
             NodesCommand.class,
             UpgradeCommand.class,

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A node that was drained while it was away stores again what only it holds, and goes without taking a copy. */
+/** A node that was drained while it was away sets aside what only it holds, and goes without taking a copy. */
 class DrainedReplicaTest {
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 12);
     private static final ShardId CLICKS = ShardId.click(0);
@@ -28,7 +28,7 @@ class DrainedReplicaTest {
     }
 
     @Test
-    void withNoForkItGoesAndStoresNothingAgain() {
+    void withNoForkItGoesAndSetsNothingAside() {
         run(seed -> new PlainDrain(seed).play(DrainedReplicaTest::leaveNoRoomForACopy));
     }
 

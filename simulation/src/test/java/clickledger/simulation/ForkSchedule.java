@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.CONFIRMED_IS_KEPT;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
@@ -15,9 +16,6 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
-import clickledger.core.tokens.Role;
-import clickledger.core.tokens.Token;
-import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
@@ -50,6 +48,7 @@ final class ForkSchedule {
     private final Timekeeper time;
     private final Writers writers;
     private final Inspector inspector;
+    private final SetAsideOperator operator;
     private final List<Attempt> clicks = new ArrayList<>();
     private final Node witness;
     private final Node forgetful;
@@ -74,6 +73,7 @@ final class ForkSchedule {
         time = new Timekeeper(world);
         writers = new Writers(world);
         inspector = new Inspector(world);
+        operator = new SetAsideOperator(world);
         // There may be two histories for a while. The audit shows that one is left.
         scheduler.demandOnly(EnumSet.complementOf(
                 EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
@@ -84,13 +84,8 @@ final class ForkSchedule {
     }
 
     /** A machine is put back, and serves with one that knows no better, while the witness is down or cut off. */
-    void putBackMachine(long witnessAwayMs) {
-        putBackMachine(() -> {
-            if (witnessAwayMs > 0) {
-                time.advanceTo(time.nowMs() + witnessAwayMs);
-                scheduler.runFor(3000);
-            }
-        });
+    void putBackMachine() {
+        putBackMachine(() -> {});
     }
 
     /** The same, but it starts so often that its logs no longer list the run of the witness's marks. Says whether it is believed. */
@@ -144,22 +139,39 @@ final class ForkSchedule {
                 .anyMatch(mend -> mend.kind().equals("forked_history"));
     }
 
-    /** The same, with a witness whose disk is slow, so that its rescue takes longer than its start. */
-    void returnUntilReady() {
-        putBackMachine(() -> {
-            // Its rescue would wait for a move of the manual clock that was lost.
-            time.advanceTo(time.nowMs() + 1);
-            witness.crash();
-            world.network().heal();
-            witness.setDiskDelay(50);
-            witness.start();
-            awaitReady(List.of(witness));
-            witness.setDiskDelay(0);
-            inspector.check(
-                    witness.dataDisk().paths(".*/rescued/\\d+").isEmpty(),
-                    CONFIRMED_IS_KEPT,
-                    () -> "it is ready before its clicks are stored again");
-        });
+    /** The same, but the witness is away until its clicks are too old to bill. */
+    void returnAfterADay() {
+        fork(() -> time.advanceTo(time.nowMs() + 25 * HOUR_MS), true);
+        awaitReturn();
+        assertThat(operator.resend().tooOld()).isPositive();
+        witness.crash();
+        witness.start();
+        awaitReturn();
+        assertThat(operator.list()).isNotEmpty();
+        operator.discardAll();
+        assertThat(operator.list()).isEmpty();
+        assertThat(witness.dataDisk().paths(".*/log\\.aside/.*")).isEmpty();
+    }
+
+    /** The same, but what the witness has set aside can't be read, through a resend and a restart. */
+    void loseSectorsForAWhile() {
+        fork(() -> {}, true);
+        awaitReturn();
+        int items = operator.list().size();
+        List<String> files = witness.dataDisk().paths(".*/log\\.aside/.*");
+        assertThat(files).isNotEmpty();
+        witness.expectDiskErrors();
+        files.forEach(witness.dataDisk()::makeUnreadable);
+        operator.resend();
+        witness.crash();
+        witness.start();
+        scheduler.runFor(20_000);
+        assertThat(operator.list())
+                .hasSizeBetween(1, items)
+                .allMatch(item -> item.problem().contains("is damaged"));
+        assertThat(witness.dataDisk().paths(".*/log\\.aside/.*")).containsAll(files);
+        witness.dataDisk().mendSectors();
+        audit();
     }
 
     /** The same, with a witness that has a fault. It loses its marks too, or they would end a second log of three. */
@@ -198,25 +210,34 @@ final class ForkSchedule {
                             .allMatch(group -> group.leaders().stream()
                                     .flatMap(leader -> leader.report().stream())
                                     .anyMatch(report -> !report.voters().contains(witness.id()))));
-            // Its rescue would wait for a move of the manual clock that was lost.
-            time.advanceTo(time.nowMs() + 1);
             beforeItReturns.accept(witness);
             witness.start();
             await(
                     "its replicas are gone",
-                    () -> witness.dataDisk().paths("click-.*").isEmpty());
+                    () -> witness.dataDisk()
+                            .paths("click-\\d+/(?!log\\.(dropped|aside)/).*")
+                            .isEmpty());
             witness.setDiskLow(false);
             witness.dataDisk().setFull(false);
         });
     }
 
     private void putBackMachine(Runnable whileTheWitnessIsAway) {
+        fork(whileTheWitnessIsAway, false);
+        audit();
+    }
+
+    /** @param provably whether a later entry in each shard shows that the lost writes were committed */
+    private void fork(Runnable whileTheWitnessIsAway, boolean provably) {
         awaitReady(world.nodes());
         write();
         world.network().isolate(behind);
         SimulatedDisk oldData = forgetful.dataDisk().copy();
         SimulatedDisk oldConfig = forgetful.configDisk().copy();
         write();
+        if (provably) {
+            time.advanceTo(time.nowMs() + 1);
+        }
         world.network().heal();
         world.network().isolate(witness);
         inspector.check(
@@ -238,20 +259,6 @@ final class ForkSchedule {
             crashed.crash();
             crashed.start();
         }
-        audit();
-    }
-
-    /** A token is revoked in the history that loses. Gives it as the cluster has it once all nodes are back. */
-    Token revokeInLosingHistory() {
-        awaitReady(world.nodes());
-        inspector.ask(ShardId.CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "hash", "test"));
-        forget(
-                ShardId.CONTROL,
-                () -> inspector.ask(ShardId.CONTROL, new TokenRequests.Revoke("edge", "test", "admin's")));
-        return inspector.ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10)).tokens().stream()
-                .filter(token -> token.name().equals("edge"))
-                .findFirst()
-                .orElseThrow();
     }
 
     /** The shard loses the history in which the first day was sealed, and the others keep it. Says whether the next day seals. */
@@ -363,16 +370,16 @@ final class ForkSchedule {
         return clicks.getLast();
     }
 
-    private void audit() {
+    private void awaitReturn() {
         scheduler.runFor(5000);
         awaitReady(world.nodes());
         // The last move of the manual clock may have been lost too.
         time.advanceTo(time.nowMs() + 1);
-        await(
-                "all that was rescued is stored",
-                () -> world.nodes().stream()
-                        .allMatch(
-                                node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()));
+    }
+
+    private void audit() {
+        awaitReturn();
+        operator.resendAll();
         world.groups().forEach(Group::forgetApplied);
         scheduler.demandOnly(EnumSet.complementOf(EnumSet.of(Invariant.ONE_HISTORY)));
         BillingCalendar calendar = world.spec().calendar();
@@ -390,9 +397,12 @@ final class ForkSchedule {
                 .filter(row -> row.status() != ItemStatus.TOO_OLD && row.status() != ItemStatus.IN_FUTURE)
                 .map(Truth.Judged::item)
                 .collect(Collectors.toSet());
+        // The winning history may have an earlier try of what the losing one confirmed.
+        Set<Object> counted =
+                stored.stream().map(ForkSchedule::asSentByEveryTry).collect(Collectors.toSet());
         for (Truth.Judged told : writers.confirmed) {
             inspector.check(
-                    told.status() == ItemStatus.IN_FUTURE || stored.contains(told.item()),
+                    told.status() == ItemStatus.IN_FUTURE || counted.contains(asSentByEveryTry(told.item())),
                     CONFIRMED_IS_KEPT,
                     () -> told + " was confirmed, and doesn't count");
         }
@@ -405,6 +415,11 @@ final class ForkSchedule {
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
             seals.check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
         }
+    }
+
+    /** Without the number that {@link Writers} gives each delivery. */
+    private static Object asSentByEveryTry(Object item) {
+        return item.toString().replaceAll("#\\d+", "");
     }
 
     private void awaitReady(List<Node> nodes) {

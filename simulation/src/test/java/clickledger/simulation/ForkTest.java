@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,25 +11,37 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Confirmed clicks that only one node still holds are billed once. */
+/** Confirmed clicks that only one node still holds are set aside, and billed once after an operator has sent them again. */
 class ForkTest {
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 1);
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 60);
 
     @Test
     void afterAMachineWasPutBack() {
-        run(schedule -> schedule.putBackMachine(0));
+        run(ForkSchedule::putBackMachine);
     }
 
     @Test
     void alsoBeforeAnUpgradeIsFinished() {
-        LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 1).putBackMachine(0));
+        LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 2).putBackMachine());
     }
 
     @Test
-    @KnownIssue(failsWith = "was confirmed, and doesn't count")
-    void alsoIfTheWitnessIsAwayForOverADay() {
-        new ForkSchedule(1).putBackMachine(25 * 3_600_000L);
+    void clicksThatAreTooOldToBillStayUntilTheyAreDiscarded() {
+        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::returnAfterADay);
+    }
+
+    @Test
+    void aReadErrorInEachDroppedFileLosesNothing() {
+        run(schedule -> schedule.harmTheWitness(witness -> {
+            witness.expectDiskErrors();
+            witness.dataDisk().failFirstReads(".*/log\\.(dropped|aside)/.*");
+        }));
+    }
+
+    @Test
+    void whatStaysUnreadableIsSetAsideUntilItCanBeRead() {
+        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::loseSectorsForAWhile);
     }
 
     @Test
@@ -75,18 +86,6 @@ class ForkTest {
     @Test
     void aDrainedReplicaGoesThoughItsCopyFillsTheDisk() {
         drain(DrainedReplicaTest::leaveNoRoomForACopy);
-    }
-
-    @Test
-    void aWitnessThatIsReadyHasStoredItsClicksAgain() {
-        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::returnUntilReady);
-    }
-
-    @Test
-    void aRevocationOfTheLosingHistoryStands() {
-        assertThat(new ForkSchedule(1).revokeInLosingHistory().revoked())
-                .as("the confirmed revocation")
-                .isNotNull();
     }
 
     @Test

@@ -6,6 +6,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.Objects;
@@ -34,6 +35,13 @@ record Inspector(World world) {
         return poll(
                 shard + " on node " + node + " " + request,
                 () -> world.outside().callReplica(node, shard, request, TIMEOUT_MS),
+                wanted);
+    }
+
+    <R> R await(Node node, Request<R> request, Predicate<R> wanted) {
+        return poll(
+                "node " + node.id() + " " + request,
+                () -> world.outside().callNode(node.id(), request, TIMEOUT_MS),
                 wanted);
     }
 

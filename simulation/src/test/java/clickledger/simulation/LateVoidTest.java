@@ -14,19 +14,30 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader crashes with a void that only it has, and returns later. */
 class LateVoidTest {
     private static final ShardId SHARD = ShardId.click(0);
+    private static final String LATE = "the late void";
 
     @ParameterizedTest
-    @CsvSource({"false, 1", "true, 0"})
-    void itIsStoredUnlessItWasUndone(boolean undone, long voided) {
-        Scheduler scheduler = new Scheduler(1);
+    @ValueSource(booleans = {false, true})
+    void itIsNotSetAsideAndOnlyAResendStoresItUnlessItWasUndone(boolean undone) {
+        assertThat(LongStream.rangeClosed(1, 5)
+                        .mapToObj(seed -> play(seed, undone))
+                        .toList())
+                .contains(true);
+    }
+
+    /** Says whether the void reached the log, which a slow lookup prevents. */
+    private static boolean play(long seed, boolean undone) {
+        Scheduler scheduler = new Scheduler(seed);
         ClusterSpec spec = Setup.oneShardOfEachKind();
         World world = new World(scheduler, spec, 3, Product.compared(Product.replicas()));
         Inspector inspector = new Inspector(world);
@@ -40,13 +51,15 @@ class LateVoidTest {
                 .filter(node -> node != leader)
                 .forEach(node -> world.network().cut(leader.id(), node.id()));
         CompletableFuture<?> answer = world.outside()
-                .callReplica(leader.id(), SHARD, new StoreVerdicts(List.of(verdict("v", Verdict.Action.VOID))), 5000);
+                .callReplica(leader.id(), SHARD, new StoreVerdicts(List.of(verdict(LATE, Verdict.Action.VOID))), 5000);
         scheduler.runFor(300);
         leader.crash();
+        boolean logged = leader.dataDisk().paths(SHARD + "/log/.*").stream()
+                .anyMatch(path -> new String(leader.dataDisk().peek(path), StandardCharsets.ISO_8859_1).contains(LATE));
         scheduler.runFor(10_000);
         assertThat(answer).isCompletedExceptionally();
         if (undone) {
-            StoreVerdicts undo = new StoreVerdicts(List.of(verdict("v", Verdict.Action.RETRACT)), List.of(0));
+            StoreVerdicts undo = new StoreVerdicts(List.of(verdict(LATE, Verdict.Action.RETRACT)), List.of(0));
             assertThat(inspector.ask(SHARD, undo).status(0)).isEqualTo(ItemStatus.NO_VOID);
         }
 
@@ -55,9 +68,14 @@ class LateVoidTest {
         scheduler.runFor(30_000);
 
         assertThat(leader.ready()).isTrue();
-        assertThat(leader.dataDisk().paths(".*/rescued/\\d+")).isEmpty();
+        SetAsideOperator operator = new SetAsideOperator(world);
+        assertThat(operator.list()).isEmpty();
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
-                .isEqualTo(voided);
+                .isZero();
+        operator.resendAll();
+        assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
+                .isEqualTo(logged && !undone ? 1 : 0);
+        return logged;
     }
 
     private static Verdict verdict(String id, Verdict.Action action) {

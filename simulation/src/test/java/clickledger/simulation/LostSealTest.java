@@ -165,8 +165,7 @@ class LostSealTest {
                 send(List.copyOf(clicks.subList(20, clicks.size())));
             }
             write();
-            await(() -> world.nodes().stream()
-                    .allMatch(node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()));
+            new SetAsideOperator(world).resendAll();
             world.groups().forEach(Group::forgetApplied);
             // A read that is under way would be held to the lost history.
             scheduler.runFor(1000);

@@ -51,6 +51,7 @@ class LyingDiskTest {
         world.node(holderId).start();
         await(() -> world.nodes().stream().allMatch(Node::ready));
         scheduler.runFor(5000);
+        new SetAsideOperator(world).resendAll();
 
         int day = world.spec().firstPeriod();
         time.advanceTo(world.spec().calendar().cutMs(day));

@@ -24,6 +24,7 @@ import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
 final class Product {
@@ -83,7 +84,7 @@ final class Product {
             }
 
             @Override
-            public Salvage salvage() {
+            public Optional<Salvage> salvage() {
                 return clicks(0, new ParquetArchive()).salvage();
             }
 

@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.testkit.CountingModel.DAY_MS;
 
+import clickledger.cluster.aside.SetAside;
 import clickledger.core.ledger.CountReads.ReadStatus;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
@@ -157,7 +158,7 @@ final class Schedule {
         boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
-        awaitRescues();
+        checkNothingIsSetAside();
         tokens.checkAllFollow();
         BillingCalendar calendar = world.spec().calendar();
         int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
@@ -172,18 +173,17 @@ final class Schedule {
         return endMs;
     }
 
-    /** What a deposed leader never committed is stored again. After the last cut it would be in no archive yet. */
-    private void awaitRescues() {
+    /** No fault here loses history. Only a dropped log on a bad sector needs an operator. */
+    private void checkNothingIsSetAside() {
         boolean replaced =
                 scheduler.runUntil(() -> world.groups().stream().allMatch(Group::logsEndAlike), Inspector.PATIENCE_MS);
         scheduler.check(replaced, LIVE_AFTER_HEALING, () -> "a log keeps a deposed leader's entries");
         scheduler.runFor(1000);
-        boolean stored = scheduler.runUntil(
-                () -> world.nodes().stream()
-                        .allMatch(
-                                node -> node.dataDisk().paths(".*/rescued/\\d+").isEmpty()),
-                Inspector.PATIENCE_MS);
-        scheduler.check(stored, LIVE_AFTER_HEALING, () -> "rescued rows are never stored");
+        List<SetAside.Item> items = new SetAsideOperator(world).list();
+        scheduler.check(
+                items.stream().allMatch(item -> item.rows() == null),
+                LIVE_AFTER_HEALING,
+                () -> "rows are set aside though no history was lost: " + items);
     }
 
     Outcome audit(long endMs) {

@@ -71,6 +71,9 @@ class SetAsideLogTest {
         }
         await(() -> world.nodes().stream().allMatch(Node::ready));
         scheduler.runFor(5000);
+        SetAsideOperator operator = new SetAsideOperator(world);
+        assertThat(operator.list()).hasSize(1);
+        operator.resendAll();
         int day = world.spec().firstPeriod();
         time.advanceTo(world.spec().calendar().cutMs(day));
         return inspector

@@ -126,6 +126,8 @@ class LostMachinesTest {
         putBack.start(Launch.PLAIN);
         eventually().until(() -> LocalCluster.isReady(putBack));
         cluster.store("/v1/clicks", clicks("b"));
+        // This entry shows the witness that the one before was committed.
+        cluster.setClock(NOON.plusMillis(1));
         cluster.local().kill();
 
         Files.move(putBack.directory(), folder.resolve("lost"));
@@ -140,6 +142,14 @@ class LostMachinesTest {
         LocalNode node = cluster.local().node(id);
         node.start(Launch.PLAIN);
         eventually().until(() -> LocalCluster.isReady(node));
+        Path directory = cluster.local().directory();
+        String warning = "node " + id + " has set aside rows";
+        eventually().until(() -> Command.run(directory, "status").out().contains(warning));
+        assertThat(Command.run(directory, "set-aside", "list").succeeded().out())
+                .containsPattern("click-0 +300 ");
+        assertThat(Command.run(directory, "set-aside", "resend").succeeded().out())
+                .contains("stored 300 attempts and verdicts again", "nothing is set aside");
+        assertThat(Command.run(directory, "status").out()).doesNotContain(warning);
     }
 
     private static boolean holdsTheLostClicks(Path dataDir) throws IOException {

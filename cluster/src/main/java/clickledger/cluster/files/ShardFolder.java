@@ -197,10 +197,10 @@ public final class ShardFolder {
         }
     }
 
-    /** Its own checkpoint, also while a copy has set that aside. Nothing if it is damaged. */
+    /** Its own checkpoint, also while a copy has set that aside. */
     public synchronized Optional<StoredCheckpoint> beforeCopy() throws IOException {
         String path = disk.exists(shard + "/checkpoint") ? shard + "/checkpoint" : displaced() + "/" + OWN_CHECKPOINT;
-        return SmallFile.readUnlessDamaged(disk, path, FORMAT, StoredCheckpoint.class);
+        return readCheckpoint(disk, path);
     }
 
     /** Reads the files of {@link #beforeCopy}. It doesn't wait. */
@@ -252,7 +252,7 @@ public final class ShardFolder {
     }
 
     /** Makes its own checkpoint good again, and says whether there was a copy to undo. */
-    synchronized boolean undoCopy() throws IOException {
+    public synchronized boolean undoCopy() throws IOException {
         if (!isUndoable()) {
             return false;
         }
@@ -380,6 +380,10 @@ public final class ShardFolder {
     }
 
     private Optional<StoredCheckpoint> stored() throws IOException {
-        return SmallFile.read(disk, shard + "/checkpoint", FORMAT, StoredCheckpoint.class);
+        return readCheckpoint(disk, shard + "/checkpoint");
+    }
+
+    public static Optional<StoredCheckpoint> readCheckpoint(Disk disk, String path) throws IOException {
+        return SmallFile.read(disk, path, FORMAT, StoredCheckpoint.class);
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.compare.Replays;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
@@ -31,6 +32,7 @@ record HostServices(
         ReadProbe reads,
         Incidents incidents,
         MendHistory mends,
+        Quarantine quarantine,
         FileServices files,
         Map<ShardId, Replays> replays) {
     HostServices(
@@ -46,6 +48,7 @@ record HostServices(
             ReadProbe reads,
             Incidents incidents,
             MendHistory mends,
+            Quarantine quarantine,
             FileServices files) {
         this(
                 config,
@@ -60,6 +63,7 @@ record HostServices(
                 reads,
                 incidents,
                 mends,
+                quarantine,
                 files,
                 new HashMap<>());
     }

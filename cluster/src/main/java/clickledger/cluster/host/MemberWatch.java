@@ -8,6 +8,8 @@ import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.Headway;
 import clickledger.cluster.machine.Steps;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,6 @@ final class MemberWatch {
     final RaftMember member;
     final Membership membership;
     final Lineage lineage;
-    final RetiredLogWatch retiredLogs;
 
     private final HostServices services;
     private final ReplicaKeeper keeper;
@@ -67,6 +68,7 @@ final class MemberWatch {
     private String stall = "";
     private long stalledMs;
     private long nextTrimMs;
+    private long dropRetiredAtMs = Long.MIN_VALUE;
     private boolean hasServed;
 
     private record Admission(long commitIndex, long atMs) {}
@@ -78,7 +80,6 @@ final class MemberWatch {
         this.spread = spread;
         leadership = member.leadership();
         lineage = new Lineage(services, member);
-        retiredLogs = new RetiredLogWatch(services, keeper);
         hungWork = new HungWork(keeper.shard, services.incidents());
         membership = new Membership(
                 member,
@@ -96,7 +97,9 @@ final class MemberWatch {
         if (run != null && !run.hasCaughtUp()) {
             checkCaughtUp(run);
         }
-        retiredLogs.check(run);
+        if (run != null && run.hasCaughtUp() && services.nowMs() >= dropRetiredAtMs) {
+            dropRetiredLogs();
+        }
         checkStanding(run != null && run.hasCaughtUp());
         checkLeading(run);
         membership.dropIdleLearners();
@@ -117,6 +120,24 @@ final class MemberWatch {
             run.setCaughtUp();
             keeper.trust.caughtUp();
         }
+    }
+
+    /** Once is enough, since no log is retired while the member lives. */
+    private void dropRetiredLogs() {
+        dropRetiredAtMs = Long.MAX_VALUE;
+        ShardId shard = keeper.shard;
+        Futures.whenDone(
+                services.identity()
+                        .dropRetiredLog(shard, path -> services.quarantine().takeLog(shard, path)),
+                (_, failure) -> {
+                    if (failure != null) {
+                        LOG.warn(
+                                "{} cannot drop its retired log: {}",
+                                shard,
+                                Refusal.of(failure).getMessage());
+                        dropRetiredAtMs = services.nowMs() + 10 * SECOND_MS;
+                    }
+                });
     }
 
     private void checkStanding(boolean serving) {

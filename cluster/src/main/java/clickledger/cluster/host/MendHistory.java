@@ -15,6 +15,11 @@ import org.slf4j.LoggerFactory;
 
 /** This node's mends, by shard and kind. They are kept on disk, since a fault and a restart often come together. Safe for any thread. */
 final class MendHistory {
+    /** The kinds of mend that show lost history. */
+    static final String FORKED_HISTORY = "forked_history";
+
+    static final String LOST_DISKS = "lost_disks";
+
     private static final Logger LOG = LoggerFactory.getLogger(MendHistory.class);
     private static final String FILE = "mends";
     private static final int FORMAT = 1;
@@ -63,6 +68,16 @@ final class MendHistory {
 
     synchronized List<Mended> all() {
         return List.copyOf(mends);
+    }
+
+    /** When a mend last showed that a shard had lost history, or 0. */
+    synchronized long historyLostAtMs() {
+        return mends.stream()
+                .filter(mend ->
+                        mend.kind().equals(FORKED_HISTORY) || mend.kind().equals(LOST_DISKS))
+                .mapToLong(Mended::lastAtMs)
+                .max()
+                .orElse(0);
     }
 
     private void save() {

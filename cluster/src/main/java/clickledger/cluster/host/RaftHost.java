@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
@@ -93,6 +94,11 @@ public final class RaftHost implements ReplicaHost {
             throws IOException {
         DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
         DiskSpace space = new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE));
+        MendHistory mends = new MendHistory(machine);
+        Quarantine quarantine = new Quarantine(machine, shards, new HostedReplicas(factories, mends));
+        for (ShardId shard : config.spec().allShards()) {
+            quarantine.recover(shard);
+        }
         HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
@@ -109,7 +115,8 @@ public final class RaftHost implements ReplicaHost {
                 space,
                 new ReadProbe(machine),
                 new Incidents(),
-                new MendHistory(machine),
+                mends,
+                quarantine,
                 new FileServices(
                         machine.loop(),
                         transport,
@@ -165,11 +172,6 @@ public final class RaftHost implements ReplicaHost {
                 .toList();
     }
 
-    @Override
-    public boolean isRescuing() {
-        return keepers.values().stream().anyMatch(ReplicaKeeper::isRescuing);
-    }
-
     /** The shard's member on this node, while its log is open. Only its status may be read off the node's loop. */
     public Optional<RaftMember> member(ShardId shard) {
         return Optional.ofNullable(keepers.get(shard)).map(ReplicaKeeper::member);
@@ -200,7 +202,9 @@ public final class RaftHost implements ReplicaHost {
                             services.raft().close();
                             List<ReplicaKeeper> running = List.copyOf(keepers.values());
                             running.forEach(ReplicaKeeper::close);
-                            return Futures.each(running, keeper -> keeper.finished)
+                            return services.quarantine()
+                                    .close()
+                                    .thenCompose(_ -> Futures.each(running, keeper -> keeper.finished))
                                     .thenCompose(_ -> services.identity().close());
                         },
                         loop);
@@ -209,6 +213,7 @@ public final class RaftHost implements ReplicaHost {
     private void serve() {
         FileSource.serve(services.files(), keepers::get);
         revival.serve();
+        services.quarantine().serve(services.transport());
         services.transport()
                 .serve(
                         ForkWatch.Ask.class,
@@ -236,6 +241,7 @@ public final class RaftHost implements ReplicaHost {
         afterEach(500, services.reads()::read);
         every(Laggards.CHECK_MS, () -> laggards.check(runs()));
         every(1000, this::findLostReplicas);
+        every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(2000, () -> revival.check(knowsItsReplicas && inDoubt.isEmpty()));
         every(200, () -> services.incidents().setColdDiskHangs(ColdCalls.isHanging()));

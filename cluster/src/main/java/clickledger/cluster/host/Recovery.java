@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.aside.ReplacedArchive;
 import clickledger.cluster.files.CheckpointCopy;
 import clickledger.cluster.files.FileCopier;
 import clickledger.cluster.files.FileSet;
@@ -50,13 +51,11 @@ final class Recovery {
     private final ShardFolder folder;
     private final FileSet files;
     private final Trust trust;
-    private final Rescue rescue;
 
     /** Set while the member is frozen, until an attempt has given up its history for that node's, or has failed. */
     ForkWatch.@Nullable Fork fork;
 
-    Recovery(HostServices services, FileSet files, Trust trust, Rescue rescue) {
-        this.rescue = rescue;
+    Recovery(HostServices services, FileSet files, Trust trust) {
         this.trust = trust;
         this.services = services;
         this.files = files;
@@ -175,7 +174,7 @@ final class Recovery {
             Base base = winner.answer().base();
             CompletableFuture<Done> taken = winner.answer().hasCheckpoint() || base.index() >= 0
                     ? copyCheckpoint()
-                    : rescueWhatIsNotIn(null)
+                    : keepWhatIsNotIn(null)
                             .thenCompose(_ -> loop.blocking(folder::startAfresh))
                             .thenApply(done -> {
                                 installed = true;
@@ -186,7 +185,7 @@ final class Recovery {
                 services.mends()
                         .add(
                                 shard,
-                                Rescue.KIND,
+                                MendHistory.FORKED_HISTORY,
                                 "the shard had gone on without entries that it had committed, so this replica took the"
                                         + " history of node " + winner.node());
                 return done;
@@ -303,27 +302,29 @@ final class Recovery {
         }
 
         /** A log that leads up to the next checkpoint shows that both have one history. */
-        private CompletableFuture<Done> rescueWhatIsNotIn(@Nullable StoredCheckpoint next) {
-            return loop.blocking(folder::beforeCopy).thenCompose(before -> {
-                // In the turn that takes the entries, since the log may grow past the checkpoint meanwhile.
-                if (joined == null
-                        && next != null
-                        && member.log().has(next.index(), next.base().term())) {
-                    return Steps.done();
-                }
-                List<LogPayload> entries =
-                        member.commandsFrom(before.map(StoredCheckpoint::index).orElse(-1L) + 1);
-                return rescue.keep(
-                        before.map(last -> new Salvage.State(last.checkpoint(), folder.filesBeforeCopy(store)))
-                                .orElse(null),
-                        entries,
-                        next == null ? null : new Salvage.State(next.checkpoint(), store));
+        private CompletableFuture<Done> keepWhatIsNotIn(@Nullable StoredCheckpoint next) {
+            Salvage salvage = factory.salvage().orElse(null);
+            if (salvage == null
+                    || (joined == null
+                            && next != null
+                            && member.log().has(next.index(), next.base().term()))) {
+                return Steps.done();
+            }
+            List<LogPayload> entries = member.commandsFrom(own == null ? 0 : own.index() + 1);
+            return loop.blocking(() -> {
+                ReplacedArchive archive = new ReplacedArchive(
+                        salvage,
+                        () -> folder.beforeCopy().map(StoredCheckpoint::checkpoint),
+                        folder.filesBeforeCopy(store),
+                        next == null ? null : next.checkpoint(),
+                        store);
+                return services.quarantine().keep(shard, archive, entries);
             });
         }
 
         private CompletableFuture<Done> install(FileCopier.Offer offer) {
             StoredCheckpoint copy = offer.checkpoint();
-            return rescueWhatIsNotIn(copy)
+            return keepWhatIsNotIn(copy)
                     .thenCompose(_ -> loop.blocking(() -> {
                         folder.writeCheckpoint(copy);
                         return Done.DONE;

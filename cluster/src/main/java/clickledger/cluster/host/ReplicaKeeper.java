@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.aside.Quarantine;
+import clickledger.cluster.aside.ReplacedArchive;
 import clickledger.cluster.compare.ReadDigests;
 import clickledger.cluster.files.FileSet;
 import clickledger.cluster.files.FileSource;
@@ -9,6 +11,7 @@ import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
@@ -21,9 +24,9 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
+import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -41,10 +44,7 @@ final class ReplicaKeeper implements FileSource.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
     private static final long FIRST_PAUSE_MS = 100;
     private static final long MAX_PAUSE_MS = 3000;
-    private static final long COMPARISON_PAUSE_MS = 1000;
-
-    /** A shard that takes no writes must not keep its nodes from answering reads. */
-    private static final long RESCUE_PATIENCE_MS = 60_000;
+    private static final long RULING_TIMEOUT_MS = 2000;
 
     final ShardId shard;
     final ShardFolder folder;
@@ -59,7 +59,6 @@ final class ReplicaKeeper implements FileSource.Holder {
     private final LeaderSpread spread;
     private final FileSet files;
     private final Recovery recovery;
-    final Rescue rescue;
     private final ForkWatch forks;
 
     /** Completes with {@code Closed} or {@code Removed}. */
@@ -69,20 +68,7 @@ final class ReplicaKeeper implements FileSource.Holder {
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
 
-    /** From the start of a run until what it has rescued is stored. */
-    private volatile boolean rescuing;
-
-    private long notServingMs;
     private CompletableFuture<Done> pause = Steps.done();
-    private CompletableFuture<?> leaving = Steps.done();
-
-    /** Belongs to the member. */
-    private @Nullable Departure departure;
-
-    /** Whether the next run is left out, so that its folder stays as it is for the {@link Departure}. */
-    private boolean standsDown;
-
-    private boolean leavesWithoutLog;
 
     /** Where the log ended when it was last closed. */
     private Base lastEnd = Base.EMPTY;
@@ -106,9 +92,8 @@ final class ReplicaKeeper implements FileSource.Holder {
         folder = new ShardFolder(services.machine().data(), shard);
         files = new FileSet(folder);
         trust = new Trust(services, folder);
-        rescue = new Rescue(services, shard, factory);
         forks = new ForkWatch(services, this::forked);
-        recovery = new Recovery(services, files, trust, rescue);
+        recovery = new Recovery(services, files, trust);
         invitedUntilMs = loop.elapsedMs();
     }
 
@@ -118,7 +103,6 @@ final class ReplicaKeeper implements FileSource.Holder {
                 CompletableFuture.anyOf(ready, last)
                         .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
                         .thenCompose(_ -> closeMember())
-                        .thenCompose(_ -> rescue.close())
                         .thenCompose(_ -> last.join() instanceof Ending.Removed ? deleteUntilDone() : Steps.done()),
                 (_, failure) -> {
                     if (failure != null) {
@@ -158,22 +142,9 @@ final class ReplicaKeeper implements FileSource.Holder {
 
     /** The leader has ruled so, but it may not know yet of an invitation by another. */
     void unwanted() {
-        Departure current = departure;
-        if (current == null || isInvited() || !leaving.isDone()) {
-            return;
+        if (!isInvited()) {
+            end(new Ending.Removed());
         }
-        leaving = current.examine().thenRun(() -> {
-            if (isInvited() || !current.equals(departure)) {
-                return;
-            }
-            if (current.isSettled() && rescue.isIdle()) {
-                end(new Ending.Removed());
-            } else if (current.needsComparison()) {
-                standsDown = true;
-                endRun(new Ending.Behind());
-            }
-        });
-        Futures.mayBeRefused(leaving);
     }
 
     private boolean isInvited() {
@@ -189,31 +160,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         MemberWatch current = watch;
         if (current != null && !last.isDone() && !current.member.failure().isDone()) {
             current.check(run);
-            rescue.check(current.member.log());
             forks.check(current.member);
-            checkRescuing(current);
-        } else if (leavesWithoutLog) {
-            rescue.offerLots();
-        }
-    }
-
-    /** For any thread. */
-    boolean isRescuing() {
-        return rescuing && !inTransit;
-    }
-
-    /** Until a leader has found an entry that they share, a replica may seem to have caught up by a history that has lost. */
-    private void checkRescuing(MemberWatch watched) {
-        ReplicaRun current = run;
-        if (current == null || !current.isServing()) {
-            notServingMs = loop.elapsedMs();
-            return;
-        }
-        boolean follows = current.isLeading() || watched.member.acknowledgedIndex() >= 0;
-        boolean isStuck = loop.elapsedMs() - Math.max(notServingMs, rescue.lastStoredMs()) >= RESCUE_PATIENCE_MS;
-        if (rescuing && (isStuck || (follows && watched.retiredLogs.isSettled() && !rescue.isDue()))) {
-            rescuing = false;
-            services.peers().announce();
         }
     }
 
@@ -272,7 +219,7 @@ final class ReplicaKeeper implements FileSource.Holder {
     private CompletableFuture<Done> runAndRest() {
         long startMs = loop.elapsedMs();
         return openMember()
-                .thenCompose(member -> standsDown ? compareOnce(member) : runOnce(member))
+                .thenCompose(this::runOnce)
                 .exceptionally(Ending.Failed::new)
                 .thenCompose(ending -> {
                     if (ending instanceof Ending.Disowned wrong) {
@@ -288,7 +235,6 @@ final class ReplicaKeeper implements FileSource.Holder {
                                 .thenCompose(_ -> rest(member.failure().join(), startMs));
                     }
                     return switch (ending) {
-                        case Ending.Failed _ when standsDown -> Steps.done();
                         case Ending.Failed(Throwable cause) -> rest(cause, startMs);
                         case Ending.Disowned _ -> pause(startMs);
                         default -> Steps.done();
@@ -297,22 +243,31 @@ final class ReplicaKeeper implements FileSource.Holder {
                 .thenCompose(_ -> leaveIfNoLogFits());
     }
 
+    /** A disk with no room for a log has no member to be ruled on. So it asks as an incarnation that no log has. */
     private CompletableFuture<Done> leaveIfNoLogFits() {
-        BooleanSupplier cancelled = () -> last.isDone() || isInvited();
-        if (watch != null || cancelled.getAsBoolean() || !DepartureWithoutLog.isCalledFor(services, shard)) {
+        if (watch != null || last.isDone() || isInvited() || !hasNoRoomAndNoVote()) {
             return Steps.done();
         }
-        leavesWithoutLog = true;
         Base end = lastEnd.index() > checkpointBase().index() ? lastEnd : checkpointBase();
-        return new DepartureWithoutLog(services, folder, rescue, end)
-                .mayGo(cancelled)
-                .thenApply(mayGo -> {
-                    leavesWithoutLog = false;
-                    if (mayGo) {
-                        end(new Ending.Removed());
+        MemberId nobody = new MemberId(services.self(), Long.MAX_VALUE);
+        long timeoutMs = RULING_TIMEOUT_MS + 2 * services.peers().distanceMs();
+        return loop.adopt(Lineage.apply(services, shard, nobody, end, timeoutMs))
+                .handle((ruling, failure) -> {
+                    if (failure == null
+                            && ruling.standing() == Membership.Standing.UNWANTED
+                            && ruling.commitIndex() >= end.index()) {
+                        unwanted();
                     }
                     return Done.DONE;
                 });
+    }
+
+    private boolean hasNoRoomAndNoVote() {
+        return services.space().freeBytes() < LogFolder.SEGMENT_BYTES
+                && services.peers().nodes().stream()
+                        .flatMap(node -> node.replicas().stream())
+                        .noneMatch(replica -> replica.shard().equals(shard)
+                                && replica.voters().contains(services.self()));
     }
 
     private void disown(Ending.Disowned wrong) {
@@ -348,10 +303,10 @@ final class ReplicaKeeper implements FileSource.Holder {
                             log,
                             services.machine(),
                             services.raft(),
-                            dropped -> rescue.keep(null, dropped, null));
+                            dropped -> loop.blocking(
+                                    () -> services.quarantine().keep(shard, ReplacedArchive.NONE, dropped)));
                     Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
                     member.restore(checkpointBase());
-                    departure = new Departure(services, member, folder, rescue);
                     watch = new MemberWatch(services, this, member, spread);
                     return member;
                 });
@@ -365,7 +320,6 @@ final class ReplicaKeeper implements FileSource.Holder {
     private CompletableFuture<Done> closeMember() {
         MemberWatch current = watch;
         watch = null;
-        departure = null;
         recovery.fork = null;
         if (current == null) {
             return Steps.done();
@@ -374,25 +328,8 @@ final class ReplicaKeeper implements FileSource.Holder {
         return current.member.close();
     }
 
-    /** The replica runs again after the pause, unless the leader has ruled against it once more by then. */
-    private CompletableFuture<Ending> compareOnce(RaftMember member) {
-        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone() || isInvited();
-        // A new term would need room in its log.
-        member.setFrozen(true);
-        return Objects.requireNonNull(departure)
-                .compare(services.catchUpPace().until(cancelled))
-                .thenCompose(_ -> {
-                    standsDown = false;
-                    pause = cancelled.getAsBoolean() ? Steps.done() : loop.after(COMPARISON_PAUSE_MS);
-                    return pause.thenApply(_ -> {
-                        member.setFrozen(recovery.fork != null);
-                        return new Ending.Behind();
-                    });
-                });
-    }
-
     private CompletableFuture<Ending> runOnce(RaftMember member) {
-        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone() || standsDown;
+        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone();
         return loop.blocking(factory::get)
                 .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
                     CompletableFuture<Ending> ending = recovery.prepare(
@@ -417,9 +354,6 @@ final class ReplicaKeeper implements FileSource.Holder {
     }
 
     private CompletableFuture<Ending> serve(ReplicaRun current, Replica.Factory replicas) {
-
-        rescuing = !inTransit && shard.kind() != ShardId.Kind.LEDGER;
-        notServingMs = loop.elapsedMs();
         run = current;
         current.start(replicas);
         return Steps.andFinally(loop.adopt(current.ending), () -> {
@@ -486,9 +420,15 @@ final class ReplicaKeeper implements FileSource.Holder {
             return Done.DONE;
         });
         // The log goes after the files, because it is what makes a start come back to finish this.
-        return deleteFiles
-                .get()
-                .thenCompose(_ -> services.identity().deleteLog(shard))
+        Quarantine quarantine = services.quarantine();
+        return loop.blocking(() -> {
+                    var _ = folder.undoCopy();
+                    quarantine.takeState(shard);
+                    return Done.DONE;
+                })
+                .thenCompose(_ -> deleteFiles.get())
+                .thenCompose(_ -> services.identity().deleteLog(shard, path -> quarantine.takeLog(shard, path)))
+                .thenCompose(_ -> CompletableFuture.anyOf(quarantine.check(shard), loop.after(MAX_PAUSE_MS)))
                 .thenCompose(_ -> deleteFiles.get());
     }
 }

@@ -54,7 +54,7 @@ final class Revival {
         }
     }
 
-    /** Has a node rescue what its retired logs hold beyond the log that the shard goes on from. */
+    /** Tells a node from which log the shard goes on, so that it keeps what its retired logs hold beyond that. */
     @Format(value = "revival.rescue-retired", since = 2)
     record RescueRetired(ShardId shard, long lastIndex, long lastTerm) implements Request<Done> {}
 
@@ -75,7 +75,7 @@ final class Revival {
         services.transport()
                 .serve(
                         RescueRetired.class,
-                        (_, ask) -> Steps.done().thenComposeAsync(_ -> rescue(ask), services.loop()));
+                        (_, ask) -> Steps.done().thenComposeAsync(_ -> noteLoss(ask.shard()), services.loop()));
     }
 
     /**
@@ -116,15 +116,13 @@ final class Revival {
         return Remains.of(member);
     }
 
-    private CompletableFuture<Done> rescue(RescueRetired ask) {
-        ReplicaKeeper keeper = keepers.get(ask.shard());
-        if (keeper == null) {
-            throw ReplicaRun.catchingUp(ask.shard(), services.self());
-        }
-        RetiredLogs logs = new RetiredLogs(services.machine().data(), ask.shard());
-        return services.loop()
-                .blocking(() -> logs.commandsBeyond(ask.lastIndex(), ask.lastTerm()))
-                .thenCompose(commands -> keeper.rescue.keep(null, commands, null));
+    private CompletableFuture<Done> noteLoss(ShardId shard) {
+        return services.loop().blocking(() -> {
+            if (!new RetiredLogs(services.machine().data(), shard).paths().isEmpty()) {
+                services.mends().add(shard, MendHistory.LOST_DISKS, "it goes on without this node's retired log");
+            }
+            return Done.DONE;
+        });
     }
 
     /** Every voter's node must answer: one that is away may have its log, and more in it. */
@@ -155,7 +153,7 @@ final class Revival {
         if (!best.equals(Remains.of(member)) || member.log().voters().isQuorum(present::contains)) {
             return Steps.done();
         }
-        // First, since a replica deletes its retired logs once it serves.
+        // First, since a replica drops its retired logs once it serves.
         RescueRetired rescue = new RescueRetired(member.shard(), best.lastIndex(), best.lastTerm());
         return services.loop()
                 .adopt(Futures.each(present, each -> services.transport().call(each.node(), rescue, RESCUE_TIMEOUT_MS)))
@@ -175,7 +173,7 @@ final class Revival {
         services.mends()
                 .add(
                         member.shard(),
-                        "lost_disks",
+                        MendHistory.LOST_DISKS,
                         "most of its voters had lost their logs, so it goes on from this node's entry " + lastIndex
                                 + ". What only the lost disks held is gone");
     }

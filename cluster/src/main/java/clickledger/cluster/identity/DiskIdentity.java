@@ -3,7 +3,6 @@ package clickledger.cluster.identity;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
-import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -115,19 +114,14 @@ public final class DiskIdentity {
         return Optional.ofNullable(damagedLogs.remove(shard));
     }
 
-    /** The commands past that index that can be read in the shard's log, which is closed and may be damaged. */
-    public CompletableFuture<List<LogPayload>> commandsAfter(ShardId shard, long index) {
-        return withLogsOf(shard, logs -> logs.commandsAfter(index));
-    }
-
     /** Deletes the logs that were set aside, once the replica serves as a voter. */
-    public CompletableFuture<Done> dropRetiredLog(ShardId shard) {
-        return withLogsOf(shard, ReplicaLogs::dropRetired);
+    public CompletableFuture<Done> dropRetiredLog(ShardId shard, RetiredLogs.Taker taker) {
+        return withLogsOf(shard, logs -> logs.dropRetired(taker));
     }
 
     /** Deletes all logs of a replica that was removed. */
-    public CompletableFuture<Done> deleteLog(ShardId shard) {
-        return withLogsOf(shard, ReplicaLogs::delete);
+    public CompletableFuture<Done> deleteLog(ShardId shard, RetiredLogs.Taker taker) {
+        return withLogsOf(shard, logs -> logs.delete(taker));
     }
 
     /** Closes the logs too. Completes once nothing touches the disks any more. */

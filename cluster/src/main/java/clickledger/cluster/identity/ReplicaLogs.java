@@ -1,6 +1,5 @@
 package clickledger.cluster.identity;
 
-import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
@@ -10,7 +9,6 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import java.io.IOException;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -74,16 +72,12 @@ final class ReplicaLogs {
                 }));
     }
 
-    CompletableFuture<List<LogPayload>> commandsAfter(long index) {
-        return inTurn(() -> loop.blocking(() -> stored.commandsAfter(index)));
+    CompletableFuture<Done> dropRetired(RetiredLogs.Taker taker) {
+        return inTurn(() -> blocking(loop, () -> stored.dropRetired(taker)));
     }
 
-    CompletableFuture<Done> dropRetired() {
-        return inTurn(() -> blocking(loop, stored::dropRetired));
-    }
-
-    CompletableFuture<Done> delete() {
-        return inTurn(() -> closeCurrent().thenCompose(_ -> blocking(loop, stored::delete)));
+    CompletableFuture<Done> delete(RetiredLogs.Taker taker) {
+        return inTurn(() -> closeCurrent().thenCompose(_ -> blocking(loop, () -> stored.delete(taker))));
     }
 
     CompletableFuture<Done> close() {

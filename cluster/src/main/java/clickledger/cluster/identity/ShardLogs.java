@@ -1,7 +1,6 @@
 package clickledger.cluster.identity;
 
 import clickledger.cluster.log.LogFolder;
-import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RecoveredLog;
 import clickledger.cluster.machine.Disk;
@@ -140,17 +139,19 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
         noteObjection(self, NOBODY, Mark.UNREACHABLE);
     }
 
-    List<LogPayload> commandsAfter(long index) throws IOException {
-        return current().commandsBeyond(index, Long.MAX_VALUE);
-    }
-
-    void dropRetired() throws IOException {
+    void dropRetired(RetiredLogs.Taker taker) throws IOException {
+        for (String path : retired().paths()) {
+            taker.take(path);
+        }
         data.delete(retired().folder());
     }
 
     /** The marks stay, since an old copy of the disk may bring the log back. */
-    void delete() throws IOException {
-        dropRetired();
+    void delete(RetiredLogs.Taker taker) throws IOException {
+        dropRetired(taker);
+        if (current().exists()) {
+            taker.take(current().path());
+        }
         data.delete(current().path());
         for (MarkFile.Note note : marks.notes(shard)) {
             marks.put(new MarkFile.Note(note.key(), note.mark(), true));

@@ -27,6 +27,9 @@ public record LogFolder(Disk disk, String path) {
         Entry next() throws IOException;
     }
 
+    /** The commands that can be read in a log that is closed, and need not be sound. */
+    public record Commands(SortedMap<Long, LogPayload> byIndex, boolean hasDamage) {}
+
     /** Makes an empty log, in one durable step. */
     public void create(MemberId self, Base base) throws IOException {
         create(new LogRecord.Start(self, 0, Runs.NONE, Write.Ballot.NONE, base, base.index() + 1));
@@ -65,32 +68,28 @@ public record LogFolder(Disk disk, String path) {
         return new RecoveredLog(this, checkpoint);
     }
 
-    /**
-     * The commands that a log with this last entry can't have, in order. It reads each segment up to its first damage, so there may
-     * be gaps.
-     */
-    public List<LogPayload> commandsBeyond(long lastIndex, long lastTerm) throws IOException {
+    /** Reads each segment up to its first record that fails its checksum, so there may be gaps. It fails on a read error. */
+    public Commands commands() throws IOException {
         SortedMap<Long, LogPayload> commands = new TreeMap<>();
+        boolean hasDamage = false;
         for (Segment segment : segments(_ -> {})) {
-            byte[] file;
-            try {
-                file = segment.readAll();
-            } catch (UnreadableException _) {
-                continue;
-            }
-            for (int start : SegmentScan.of(file).starts()) {
+            byte[] file = segment.readAll();
+            SegmentScan scan = SegmentScan.of(file);
+            hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
+            for (int start : scan.starts()) {
                 LogRecord record = RecordFormat.decode(
                         file, start, size -> new LogPayload(segment.place(start, size), size), segment.path());
                 if (record instanceof LogRecord.Truncation(long firstIndex)) {
                     commands.tailMap(firstIndex).clear();
-                } else if (record instanceof LogRecord.Append(long index, Entry.Command(long term, LogPayload payload))
-                        && (index > lastIndex || term > lastTerm)
+                } else if (record instanceof LogRecord.Reset) {
+                    commands.clear();
+                } else if (record instanceof LogRecord.Append(long index, Entry.Command(long _, LogPayload payload))
                         && payload.sizeBytes() > 0) {
                     commands.put(index, payload);
                 }
             }
         }
-        return List.copyOf(commands.values());
+        return new Commands(commands, hasDamage);
     }
 
     /** Nothing if the file is missing or empty. Each segment can stand in for it. */

@@ -249,7 +249,7 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         ReplicaHost own = host;
         List<ReplicaReport> reports = own == null ? List.of() : own.reports();
-        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null && !own.isRescuing(), reports);
+        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports);
     }
 
     private void note(int node, Heartbeat heartbeat) {

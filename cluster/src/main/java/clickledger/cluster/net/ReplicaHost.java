@@ -13,11 +13,6 @@ public interface ReplicaHost {
 
     List<ReplicaReport> reports();
 
-    /** Whether a replica that has just started may still hold confirmed writes that its shard lacks. The node is not ready then. */
-    default boolean isRescuing() {
-        return false;
-    }
-
     /** Where the shard's replica on this node keeps a file, for readers that need a path. */
     Path file(ShardId shard, String name);
 

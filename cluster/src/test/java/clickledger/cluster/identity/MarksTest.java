@@ -136,7 +136,7 @@ class MarksTest {
         rig.isolate(b);
         SimulatedDisk old = b.data.copy();
         b.append();
-        rig.await(b.identity.deleteLog(SHARD));
+        rig.await(b.identity.deleteLog(SHARD, _ -> {}));
         assertThat(rig.await(b.start().identity.shards())).hasSize(2).doesNotContain(SHARD);
 
         assertThat(b.open().self()).isNotEqualTo(voter);
@@ -284,7 +284,7 @@ class MarksTest {
         b.data.mendSectors();
 
         assertThat(b.restart()).isEqualTo(successor);
-        rig.await(b.identity.dropRetiredLog(SHARD));
+        rig.await(b.identity.dropRetiredLog(SHARD, _ -> {}));
         assertThat(b.data.exists("click-0/log.retired")).isFalse();
     }
 

@@ -7,12 +7,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 
@@ -40,6 +43,7 @@ public final class SimulatedDisk implements Disk {
     private long replacements;
     private boolean off;
     private long freeBytes = FREE_BYTES;
+    private Predicate<String> failsRead = _ -> false;
     private double readErrorRate;
     private double passingErrorRate;
 
@@ -101,6 +105,12 @@ public final class SimulatedDisk implements Disk {
     /** Likewise, but only while the file has this name. */
     public void makeUnreadableInPlace(String path) {
         files.get(path).unreadableAt = path;
+    }
+
+    /** The first read under each such name gives EIO. */
+    public void failFirstReads(String pattern) {
+        Set<String> failed = new HashSet<>();
+        failsRead = path -> path.matches(pattern) && failed.add(path);
     }
 
     public void mendSectors() {
@@ -396,7 +406,7 @@ public final class SimulatedDisk implements Disk {
     private SimulatedFile readable(String path) throws IOException {
         mayFail();
         SimulatedFile file = existing(path);
-        if (file.unreadable || path.equals(file.unreadableAt) || happens(readErrorRate)) {
+        if (file.unreadable || path.equals(file.unreadableAt) || failsRead.test(path) || happens(readErrorRate)) {
             throw new UnreadableException(path, "Input/output error");
         }
         return file;

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,8 @@ public final class ClickShard implements Replica {
         }
 
         @Override
-        public Salvage salvage() {
-            return ClickSalvage.of(archive);
+        public Optional<Salvage> salvage() {
+            return Optional.of(new ClickSalvage(archive));
         }
 
         @Override
@@ -114,7 +115,7 @@ public final class ClickShard implements Replica {
     private final ClickState state;
     private final Leader leader;
     private final EarlyWrites writes;
-    private final RescuedWrites rescued;
+    private final ResentRows resent;
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
@@ -137,7 +138,7 @@ public final class ClickShard implements Replica {
                 state.archive,
                 parts.maxOutboxBytes());
         writes = new EarlyWrites(context, state.machine, leader);
-        rescued = new RescuedWrites(context, state.machine, state.ids, writes);
+        resent = new ResentRows(context, state.machine, state.ids, writes);
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);
         explainer = new Explainer(context, state.machine, state.ids, stories);
@@ -175,9 +176,9 @@ public final class ClickShard implements Replica {
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
-            case StoreVerdicts store -> writes.store(store, null);
-            case RescuedAttempts store -> rescued.store(store);
-            case RescuedVerdicts store -> rescued.store(store);
+            case StoreVerdicts store -> writes.store(store);
+            case RescuedAttempts store -> resent.store(store);
+            case RescuedVerdicts store -> resent.store(store);
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case ReadStory read -> stories.read(read);

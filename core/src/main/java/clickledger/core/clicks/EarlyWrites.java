@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,10 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
     }
 
     /** A verdict would stop waiting for its click when the cluster time leaps. Its request is refused whole. */
-    CompletableFuture<Stored> store(StoreVerdicts request, @Nullable IntPredicate isUndone) {
+    CompletableFuture<Stored> store(StoreVerdicts request) {
         long lagMs = followsWallClock() ? context.clockLagMs() : 0;
         if (lagMs == 0) {
-            return leader.store(request, isUndone);
+            return leader.store(request);
         }
         LongPredicate isEarly = earlyTest(lagMs);
         if (isEarly == null) {
@@ -47,7 +46,7 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
         return request.verdicts().stream()
                         .anyMatch(verdict -> verdict.eventTimeMs() != null && isEarly.test(verdict.eventTimeMs()))
                 ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, Stored.WHY_EARLY))
-                : leader.store(request, isUndone);
+                : leader.store(request);
     }
 
     private boolean followsWallClock() {

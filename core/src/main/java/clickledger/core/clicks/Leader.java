@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or refuses a click shard's writes, and passes the admitted ones to the present term's {@link Proposer}. */
@@ -49,7 +47,6 @@ final class Leader {
 
     private final WriteBacklog verdictBacklog;
     private final QueuedWaits queuedWaits = new QueuedWaits();
-    private final RescueTurns turns = new RescueTurns();
     private @Nullable Proposer proposer;
     private @Nullable AttemptLookups attemptLookups;
     private long refusedItems;
@@ -92,11 +89,7 @@ final class Leader {
                         outbox,
                         ids.maxJoinedBytes(),
                         stale -> lookUp(
-                                new StoreVerdicts(stale.group().verdicts()),
-                                null,
-                                false,
-                                stale.bytes(),
-                                stale.answer()))
+                                new StoreVerdicts(stale.group().verdicts()), false, stale.bytes(), stale.answer()))
                 : null;
     }
 
@@ -122,12 +115,11 @@ final class Leader {
         return answer;
     }
 
-    /** @param isUndone only for rescued verdicts: whether the one at a place must be left out, by what has been applied */
-    CompletableFuture<Stored> store(StoreVerdicts request, @Nullable IntPredicate isUndone) {
+    CompletableFuture<Stored> store(StoreVerdicts request) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admits(verdictBacklog, request.verdicts().size(), () -> ownIds.include(request.verdicts()), answer)) {
-            lookUp(request, isUndone, isUndone == null, bytes, answer);
+            lookUp(request, true, bytes, answer);
         }
         return answer;
     }
@@ -223,13 +215,8 @@ final class Leader {
                 && context.trustedNowMs().orElse(Long.MAX_VALUE) < spec.createdAtMs() - CREATED_AHEAD_MS;
     }
 
-    /** @param asSent whether it comes from its sender, and was neither rescued nor screened before */
-    private void lookUp(
-            StoreVerdicts request,
-            @Nullable IntPredicate isUndone,
-            boolean asSent,
-            int bytes,
-            CompletableFuture<Stored> answer) {
+    /** @param asSent whether it comes from its sender, and was not screened before */
+    private void lookUp(StoreVerdicts request, boolean asSent, int bytes, CompletableFuture<Stored> answer) {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.mayFindNoVoid() ? context.readBarrier() : CompletableFuture.completedFuture(Done.DONE);
@@ -254,7 +241,9 @@ final class Leader {
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);
-                                    return storeInTurn(request, isUndone, asSent, found, bytes);
+                                    CompletableFuture<Stored> stored = screenAndStore(request, asSent, found, bytes);
+                                    verdictBacklog.add(bytes, stored);
+                                    return stored;
                                 }),
                         (stored, failure) -> {
                             if (failure == null) {
@@ -265,33 +254,9 @@ final class Leader {
                         });
     }
 
-    private CompletableFuture<Stored> storeInTurn(
-            StoreVerdicts request,
-            @Nullable IntPredicate isUndone,
-            boolean asSent,
-            VoidLookups.Result found,
-            int bytes) {
-        Supplier<CompletableFuture<Stored>> store = () -> screenAndStore(request, isUndone, asSent, found, bytes);
-        CompletableFuture<Stored> answer;
-        if (isUndone != null) {
-            answer = turns.rescue(store);
-        } else if (request.onlyIfFound().isEmpty()) {
-            answer = store.get();
-        } else {
-            answer = turns.undo(store);
-        }
-        verdictBacklog.add(bytes, answer);
-        return answer;
-    }
-
     private CompletableFuture<Stored> screenAndStore(
-            StoreVerdicts request,
-            @Nullable IntPredicate isUndone,
-            boolean asSent,
-            VoidLookups.Result found,
-            int bytes) {
-        VerdictScreen screen =
-                new VerdictScreen(request, isUndone, asSent, found, machine.verdictOutlook(), queuedWaits);
+            StoreVerdicts request, boolean asSent, VoidLookups.Result found, int bytes) {
+        VerdictScreen screen = new VerdictScreen(request, asSent, found, machine.verdictOutlook(), queuedWaits);
         boolean hasMisses = !screen.misses().isEmpty();
         CompletableFuture<?> begun = CompletableFuture.allOf(
                 logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),

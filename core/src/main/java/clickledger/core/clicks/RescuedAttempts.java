@@ -11,9 +11,4 @@ import clickledger.core.replica.Request;
  * @param committed whether they are known to have been committed. If not, they may have been
  */
 @Format(value = "click.rescued-attempts", since = 2)
-public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {
-    /** For a cluster that writes format version 1. */
-    public StoreAttempts asNew() {
-        return new StoreAttempts(rows, stampsMs.length);
-    }
-}
+public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {}

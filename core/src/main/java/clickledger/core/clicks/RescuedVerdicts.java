@@ -23,9 +23,4 @@ public record RescuedVerdicts(List<Row> rows, boolean committed) implements Requ
     public RescuedVerdicts only(Predicate<Row> wanted) {
         return new RescuedVerdicts(rows.stream().filter(wanted).toList(), committed);
     }
-
-    /** For a cluster that writes format version 1. */
-    public StoreVerdicts asNew() {
-        return new StoreVerdicts(rows.stream().map(Row::verdict).toList(), List.of(), !committed);
-    }
 }

@@ -15,9 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes out of a request the verdicts that the leader refuses. They are never archived, so no rule of counting has to know
@@ -34,12 +32,10 @@ final class VerdictScreen {
     private final List<String> waits = new ArrayList<>();
 
     /**
-     * @param isUndone whether the verdict at a place is a rescued one that a miss has overtaken. Null unless they are rescued
      * @param asSent whether they come from their sender, who may not retract a rule's void before it is given
      */
     VerdictScreen(
             StoreVerdicts request,
-            @Nullable IntPredicate isUndone,
             boolean asSent,
             VoidLookups.Result found,
             Verdicts.Outlook stored,
@@ -58,11 +54,10 @@ final class VerdictScreen {
                 Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
                 boolean wouldWait = wouldWait(id, verdict, ofVerdict);
-                if ((isUndone != null && isUndone.test(place))
-                        || (request.onlyIfNew()
-                                && (verdict.action() == Verdict.Action.VOID
-                                        ? id.holdsKey(verdict)
-                                        : id.holdsRetraction(verdict)))) {
+                if (request.onlyIfNew()
+                        && (verdict.action() == Verdict.Action.VOID
+                                ? id.holdsKey(verdict)
+                                : id.holdsRetraction(verdict))) {
                     statuses[place] = ItemStatus.DUPLICATE.code();
                 } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();

@@ -15,7 +15,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
@@ -90,11 +89,6 @@ public final class ControlReplica implements Replica {
             @Override
             public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
                 return new ControlReplica(context, checkpoint, more, heapBytes);
-            }
-
-            @Override
-            public Salvage salvage() {
-                return new ControlSalvage();
             }
 
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.

@@ -68,7 +68,7 @@ public record Rule(
     }
 
     /** Of the rule that is this author, if one is. */
-    static @Nullable Long idOf(String author) {
+    public static @Nullable Long idOf(String author) {
         return author.startsWith(RULE_AUTHOR_PREFIX)
                 ? Long.valueOf(author.substring(RULE_AUTHOR_PREFIX.length()))
                 : null;

@@ -30,7 +30,7 @@ public final class RuleRequests {
         }
     }
 
-    /** Says that voids of the rule were stored without its knowledge. If it is retracted, now or later, it withdraws them too. */
+    /** From a node of release 0.3.0: voids of the rule were stored without its knowledge. If it is retracted, now or later, it withdraws them too. */
     @Format(value = "rules.adopt-voids", since = 2)
     public record AdoptVoids(long id) implements Request<Rule> {}
 

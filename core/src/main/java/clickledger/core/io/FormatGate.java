@@ -8,6 +8,8 @@ public enum FormatGate {
     // Consensus
 
     // A replica's life
+    /** The requests about rows that are set aside. */
+    SET_ASIDE(3),
 
     // The nodes and their shards
 

@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,9 @@ public interface Replica {
             return List.of();
         }
 
-        default Salvage salvage() {
-            return Salvage.NONE;
+        /** Nothing for a kind of shard that stores no attempts or verdicts. */
+        default Optional<Salvage> salvage() {
+            return Optional.empty();
         }
     }
 

@@ -1,64 +1,60 @@
 package clickledger.core.replica;
 
 import clickledger.core.io.FileStore;
-import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the writes that a replica is about to drop, and that its shard lacks. If another replica's disk went back unnoticed, they
- * may be the only copy of what was confirmed. It blocks, and is for any thread.
+ * Reads the rows in what a replica has dropped. If its shard has lost history, they may be the only copy of what was
+ * confirmed. It is for any thread.
  */
 public interface Salvage {
-    Salvage NONE = (_, _, _, _, _) -> {};
+    /** How requests reach the shard's leader. */
+    interface Leader {
+        <R> CompletableFuture<R> ask(Request<R> request);
+    }
 
-    /** A checkpoint, and where its files are. */
-    record State(Checkpoint checkpoint, FileStore files) {}
+    /** What the shard's history has in a span's place. */
+    enum Presence {
+        /** All its rows, and so all that came before them. */
+        SAME_ROWS,
+        /** A last row with the same stamp and ids, which two histories may have by chance. */
+        SAME_END,
+        /** It is too long ago to tell. */
+        FORGOTTEN,
+        OTHER
+    }
+
+    /** Rows at consecutive positions of one history: an entry of its log, or a segment of its archive. */
+    interface Span {
+        long rows();
+
+        /** Whether it shows by itself that it was committed. Any span that another one follows was committed too. */
+        boolean isCommitted();
+
+        CompletableFuture<Presence> findIn(Leader leader);
+
+        /** The names of the files that {@link #requests} reads. */
+        List<String> files();
+
+        /**
+         * The requests that store its rows again, in order. They are safe to repeat. It waits for the disk.
+         *
+         * @param committed whether the span is known to have been committed
+         */
+        List<Request<?>> requests(FileStore files, boolean committed);
+    }
+
+    /** Nothing for a record that is no write. A record is a log's command, or one that {@link #archive} gave. */
+    Optional<Span> decode(byte[] record);
 
     /**
-     * A request that stores such writes again, and is safe to repeat.
+     * A record for each segment of a checkpoint's archive, in order, in groups that are read on demand.
      *
-     * @param notBeforeMs the stamp that the shard must have reached
-     * @param committed whether they are known to have been committed. If not, they may have been
+     * @param next a checkpoint of the shard's history. Segments that it is sure to have may be left out
      */
-    record Lot(Request<?> request, long notBeforeMs, boolean committed) {}
-
-    /**
-     * How far a search has got, so that one which has failed can go on. All attempts before the one position, and all verdicts
-     * before the other, have been kept or are not lacking. It moves only when all that was kept lies before it. For one thread at a time.
-     */
-    final class Progress {
-        public record Positions(long attempts, long verdicts) {}
-
-        private Positions positions = new Positions(Long.MIN_VALUE, Long.MIN_VALUE);
-
-        public Positions positions() {
-            return positions;
-        }
-
-        public void reach(long attempts, long verdicts) {
-            positions = new Positions(Math.max(positions.attempts, attempts), Math.max(positions.verdicts, verdicts));
-        }
-    }
-
-    /** How a lot reaches the leaders of shards. */
-    interface Leaders {
-        <R> CompletableFuture<R> ask(ShardId shard, Request<R> request);
-    }
-
-    /**
-     * Gives them to {@code keep}, in their order. A failure to read that is not damage ends it.
-     *
-     * @param own the state that it gives up, if any
-     * @param entries the commands that it drops, in order
-     * @param next the state that it takes instead, if any
-     * @param progress that of earlier calls with the same {@code own} and {@code entries}
-     */
-    void find(
-            @Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep, Progress progress);
-
-    default void find(@Nullable State own, Iterator<byte[]> entries, @Nullable State next, Consumer<Lot> keep) {
-        find(own, entries, next, keep, new Progress());
-    }
+    List<Function<FileStore, List<byte[]>>> archive(Checkpoint dropped, @Nullable Checkpoint next);
 }

@@ -119,25 +119,6 @@ public final class TokenTable implements Concern {
         return Stream.concat(filed, state.changes().stream());
     }
 
-    /** What makes the revocations of a saved state again, in order. */
-    public static List<RevokeAgain> revocationsIn(byte[] saved, FileStore files) {
-        return changesIn(saved, _ -> files)
-                .flatMap(token ->
-                        Stream.ofNullable(token.revoked()).map(act -> again(token.name(), act, token.sha256())))
-                .toList();
-    }
-
-    /** The same for an entry of any concern. */
-    public static Optional<RevokeAgain> revocationIn(Object entry) {
-        return entry instanceof Revoked revoked
-                ? Optional.of(again(revoked.name(), revoked.act(), revoked.adminSha256()))
-                : Optional.empty();
-    }
-
-    private static RevokeAgain again(String name, Token.Act act, @Nullable String sha256) {
-        return new RevokeAgain(name, act, name.equals(Token.ADMIN) ? sha256 : null);
-    }
-
     @Override
     public Object apply(Object entry) {
         return switch ((Entry) entry) {
@@ -239,7 +220,7 @@ public final class TokenTable implements Concern {
         }
     }
 
-    /** One that is refused must not be logged, since a rescue sees entries and not their outcomes. */
+    /** One that is refused must not be logged, since a node of release 0.3.0 repeats the revocations in entries that it drops. */
     private Entry revocation(Revoke request, Token.Act act) {
         if (isLastOperator(request.name(), request.adminSha256())) {
             throw lastOperator(request.name());

@@ -7,6 +7,7 @@ import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.admin.health.ClusterRoutes;
 import clickledger.server.admin.health.Health;
+import clickledger.server.admin.health.SetAsideRoutes;
 import clickledger.server.admin.health.UpgradeRoutes;
 import clickledger.server.admin.metrics.HttpMetrics;
 import clickledger.server.admin.metrics.MetricsRoute;
@@ -116,6 +117,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new ClockRoutes(node).routes());
+        routes.addAll(new SetAsideRoutes(node).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(new NodeRoutes(node).routes());
         routes.addAll(new UpgradeRoutes(node).routes());

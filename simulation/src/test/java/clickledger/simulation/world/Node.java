@@ -91,7 +91,6 @@ public final class Node {
     public boolean ready() {
         return running()
                 && program.host().reports().stream().allMatch(ReplicaReport::serving)
-                && !program.host().isRescuing()
                 && world.groups().stream()
                         .allMatch(group -> !group.members().contains(group.on(id))
                                 || group.on(id).serving());

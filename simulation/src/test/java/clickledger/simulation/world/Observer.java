@@ -1,6 +1,5 @@
 package clickledger.simulation.world;
 
-import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
@@ -14,7 +13,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -51,12 +50,8 @@ final class Observer implements Replica {
             }
 
             @Override
-            public Salvage salvage() {
-                return switch (group.shard().kind()) {
-                    case CLICK -> real.salvage();
-                    case LEDGER -> Salvage.NONE;
-                    case CONTROL -> ControlReplica.factory(Map.of()).salvage();
-                };
+            public Optional<Salvage> salvage() {
+                return group.shard().kind() == ShardId.Kind.CLICK ? real.salvage() : Optional.empty();
             }
 
             @Override

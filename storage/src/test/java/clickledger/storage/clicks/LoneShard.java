@@ -129,11 +129,16 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return factory.digests(shard(), checkpoint);
     }
 
-    /** What it would store again if its whole log were replaced. */
-    List<Salvage.Lot> salvaged() {
-        List<Salvage.Lot> lots = new ArrayList<>();
-        factory.salvage().find(null, log.iterator(), null, lots::add);
-        return lots;
+    /** What would be sent again of its entries from that one on, if they were dropped. */
+    List<Request<?>> salvaged(int firstEntry) {
+        Salvage salvage = factory.salvage().orElseThrow();
+        List<Salvage.Span> spans = log.stream()
+                .skip(firstEntry)
+                .flatMap(entry -> salvage.decode(entry).stream())
+                .toList();
+        return spans.stream()
+                .flatMap(span -> span.requests(files, !span.equals(spans.getLast())).stream())
+                .toList();
     }
 
     private void start() {

@@ -10,7 +10,6 @@ import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Salvage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +27,7 @@ class RescuedLotsTest {
         }
         shard.store(new Attempt("last", 1, 1, START_MS, 5, null));
 
-        List<RescuedVerdicts> lots = shard.salvaged().stream()
-                .map(Salvage.Lot::request)
+        List<RescuedVerdicts> lots = shard.salvaged(0).stream()
                 .filter(RescuedVerdicts.class::isInstance)
                 .map(RescuedVerdicts.class::cast)
                 .toList();
@@ -49,7 +47,7 @@ class RescuedLotsTest {
         Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
 
-        shard.salvaged().forEach(lot -> successor.call(lot.request()));
+        shard.salvaged(0).forEach(successor::call);
 
         assertThat(successor.netClicks()).as("billable clicks after the undo").isOne();
     }
@@ -65,7 +63,7 @@ class RescuedLotsTest {
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
         successor.store(voidOf("c", "bot"));
 
-        shard.salvaged().forEach(lot -> successor.call(lot.request()));
+        shard.salvaged(0).forEach(successor::call);
 
         assertThat(successor.netClicks()).isZero();
     }

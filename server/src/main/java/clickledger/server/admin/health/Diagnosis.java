@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
@@ -140,6 +141,16 @@ final class Diagnosis {
         host.halts()
                 .forEach(halt -> problems.add(node + " can't run " + halt.shard()
                         + ", and no replica in reach has a state for it to copy: " + halt.reason()));
+        SetAside.Report aside = details.setAside().get(view.member().id());
+        if (aside != null && !aside.items().isEmpty()) {
+            problems.add(node + " has set aside rows that may have been confirmed, of "
+                    + listed(aside.items().stream()
+                            .map(SetAside.Item::shard)
+                            .distinct()
+                            .sorted()
+                            .toList())
+                    + "; run: clickledger set-aside resend");
+        }
         if (host.coldDiskHangs()) {
             problems.add(node + " gets no answer from its cold disk");
         }

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -61,6 +62,7 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, HostReport> hosts,
             Map<Integer, GatewayReport> gateways,
             Map<Integer, SideDisks.Report> sideDisks,
+            Map<Integer, SetAside.Report> setAside,
             Map<Integer, CertificateWatch.Report> certificates) {
 
         List<SideDisks.Space> sideDisksOf(int node) {
@@ -100,13 +102,15 @@ public record Survey(Progress progress, Details details) {
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
         var certificates = fromNodes(node, ids, new CertificateWatch.Read());
-        return CompletableFuture.allOf(replicas, clicks, hosts, gateways, certificates, sideDisks)
+        var setAside = fromEach(ids, id -> SetAsideRoutes.ask(node, id, new SetAside.Read(), TIMEOUT_MS));
+        return CompletableFuture.allOf(setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null),
                         clicks.join(),
                         hosts.join(),
                         gateways.join(),
                         sideDisks.join(),
+                        setAside.join(),
                         certificates.join()));
     }
 

@@ -1,5 +1,6 @@
 package clickledger.server.admin.metrics;
 
+import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -50,6 +51,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new HostReport.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::host));
+        asked.add(node.shards()
+                .callNode(node.self(), new SetAside.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::setAside));
         if (!node.spec().manualClock()) {
             asked.add(node.shards()
                     .callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS)
@@ -64,6 +68,14 @@ final class ClusterMetrics {
         node.shardMap().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
+    }
+
+    private void setAside(SetAside.Report report) {
+        samples.gauge(
+                "set_aside_histories",
+                "Dropped histories with rows that their shard may have confirmed, and lacks.",
+                Labels.EMPTY,
+                report.items().size());
     }
 
     private void peer(Peers.NodeView view) {

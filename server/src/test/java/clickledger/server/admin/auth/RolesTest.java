@@ -57,6 +57,9 @@ class RolesTest {
             POST /v1/clock: operator
             GET /v1/clock: operator
             POST /v1/clock/confirm: operator
+            GET /v1/set-aside: operator
+            POST /v1/set-aside/resend: operator
+            POST /v1/set-aside/discard: operator
             GET /v1/health: operator
             GET /v1/upgrade: operator
             POST /v1/upgrade/finish: operator

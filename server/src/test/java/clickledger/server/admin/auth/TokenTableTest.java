@@ -10,7 +10,6 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.Salvage;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests.AcceptRestored;
@@ -23,8 +22,6 @@ import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.core.tokens.TokenTable;
 import clickledger.server.http.FakeCluster;
 import clickledger.testkit.LoneControl;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -116,32 +113,19 @@ class TokenTableTest {
     }
 
     @Test
-    void theRevocationsOfADroppedCheckpointAreMadeAgainButForTheLastOperators() {
-        LoneControl loser = new LoneControl(FakeCluster.SPEC);
-        for (LoneControl history : List.of(control, loser)) {
-            history.ask(OPS);
-            history.ask(new Create("old", Role.INGEST, null, "old's", "ops"));
-            history.ask(new Create("edge", Role.INGEST, null, "edge's", "ops"));
-            history.ask(new Revoke("old", "ops", ADMIN_SHA_256));
-        }
-        loser.ask(new Create("heir", Role.OPERATOR, null, "heir's", "ops"));
-        List.of("edge", "admin", "ops").forEach(name -> loser.ask(new Revoke(name, "heir", ADMIN_SHA_256)));
-        List<Salvage.Lot> lots = new ArrayList<>();
+    void revocationsAreMadeAgainButForTheLastOperators() {
+        control.ask(OPS);
+        Token edge = control.ask(new Create("edge", Role.INGEST, null, "edge's", "ops"));
+        Token.Act act = new Token.Act(edge.created().atMs(), "heir");
 
-        ControlReplica.factory(Map.of())
-                .salvage()
-                .find(
-                        new Salvage.State(loser.checkpoint(), loser.files()),
-                        Collections.emptyIterator(),
-                        new Salvage.State(control.checkpoint(), control.files()),
-                        lots::add);
-        lots.forEach(lot -> control.ask(lot.request()));
+        control.ask(new RevokeAgain("edge", act, null));
+        control.ask(new RevokeAgain("admin", act, ADMIN_SHA_256));
+        control.ask(new RevokeAgain("ops", act, null));
 
-        assertThat(lots).hasSize(3);
         assertThat(control.ask(new ReadChanges(0, true)).tokens())
                 .filteredOn(token -> token.revoked() != null)
                 .extracting(Token::name)
-                .containsExactly("old", "edge", "admin");
+                .containsExactly("edge", "admin");
     }
 
     @Test
@@ -151,60 +135,6 @@ class TokenTableTest {
         control.ask(new RevokeAgain("edge", new Token.Act(token.created().atMs() - 1, "admin"), null));
 
         assertThat(control.ask(new ReadChanges(0, true)).tokens()).containsExactly(token);
-    }
-
-    @Test
-    void aRevocationThatFoundNoTokenIsNotMadeAgain() {
-        List<byte[]> dropped = new ArrayList<>();
-        LoneControl loser = new LoneControl(FakeCluster.SPEC) {
-            @Override
-            public CompletableFuture<Object> propose(byte[] entry) {
-                dropped.add(entry);
-                return super.propose(entry);
-            }
-        };
-        assertThatThrownBy(() -> loser.ask(new Revoke("edge", "admin", ADMIN_SHA_256)))
-                .hasMessage("no token has that name");
-        Token token = control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin"));
-
-        ControlReplica.factory(Map.of())
-                .salvage()
-                .find(null, dropped.iterator(), null, lot -> control.ask(lot.request()));
-
-        assertThat(control.ask(new ReadChanges(0, true)).tokens())
-                .as("the changes after a refused revocation")
-                .containsExactly(token);
-    }
-
-    @Test
-    void theRefusedOneOfTwoRevocationsAtOnceIsNotMadeAgain() {
-        List<byte[]> dropped = new ArrayList<>();
-        LoneControl loser = new LoneControl(FakeCluster.SPEC) {
-            @Override
-            public CompletableFuture<Object> propose(byte[] entry) {
-                dropped.add(entry);
-                return committed.thenCompose(_ -> super.propose(entry));
-            }
-        };
-        List.of(control, loser).forEach(history -> history.ask(OPS));
-        control.ask(new Create("heir", Role.OPERATOR, null, "heir's", "admin"));
-        committed = new CompletableFuture<>();
-        CompletableFuture<Token> one = loser.send(new Revoke("ops", "admin", ADMIN_SHA_256));
-        CompletableFuture<Token> other = loser.send(new Revoke("admin", "ops", ADMIN_SHA_256));
-        committed.complete(Done.DONE);
-        assertThat(List.of(one, other))
-                .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .hasSize(1);
-
-        ControlReplica.factory(Map.of())
-                .salvage()
-                .find(null, dropped.iterator(), null, lot -> control.ask(lot.request()));
-
-        assertThat(control.ask(new ReadChanges(0, true)).tokens())
-                .filteredOn(token -> token.revoked() != null)
-                .extracting(Token::name)
-                .containsExactly(
-                        (one.isCompletedExceptionally() ? other : one).join().name());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static clickledger.server.http.FakeCluster.NOW_MS;
 import static clickledger.server.http.FakeCluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
@@ -41,6 +42,7 @@ class HealthTest {
     private final Map<Integer, SideDisks.Report> sideDisks = new HashMap<>();
     private PeriodStatus nextSeal =
             new PeriodStatus(SPEC.firstPeriod(), PeriodStatus.State.OPEN, List.of("its cut"), null);
+    private final Map<Integer, SetAside.Report> setAside = new HashMap<>();
     private Integer replicas = 3;
 
     @BeforeEach
@@ -71,7 +73,8 @@ class HealthTest {
     private Health health() {
         Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
         return Health.of(
-                new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, Map.of())),
+                new Survey(
+                        progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of())),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }
@@ -233,6 +236,15 @@ class HealthTest {
         hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false, false));
         assertThat(health().mends()).containsExactly(new Health.Mend("ledger-1", 3, "roll_up", 2, recently, "new"));
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void rowsThatAreSetAsideAreNamedWithTheCommand() {
+        SetAside.Item item = new SetAside.Item(7, "click-1", "data/click-1/log.aside/7", 300L, null);
+        setAside.put(2, new SetAside.Report(List.of(item), 0, false, SetAside.Resent.NONE));
+        assertThat(problems())
+                .containsExactly("replicated: node 2 has set aside rows that may have been confirmed, of click-1;"
+                        + " run: clickledger set-aside resend");
     }
 
     @Test

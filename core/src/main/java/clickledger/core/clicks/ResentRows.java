@@ -24,8 +24,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Stores rescued rows on the leader, so that their new stamps don't make them do what they would not have done at their first. */
-final class RescuedWrites {
+/** Stores rows that were set aside, on the leader, so that their new stamps don't make them do what they would not have done at their first. */
+final class ResentRows {
     /** The time from a search of the history to the entry that follows it is less than this. */
     private static final long MARGIN_MS = 600_000;
 
@@ -76,7 +76,7 @@ final class RescuedWrites {
     private final EarlyWrites writes;
     private final HistorySearches searches;
 
-    RescuedWrites(ReplicaContext context, ClickMachine machine, IdIndex ids, EarlyWrites writes) {
+    ResentRows(ReplicaContext context, ClickMachine machine, IdIndex ids, EarlyWrites writes) {
         this.context = context;
         this.machine = machine;
         this.ids = ids;
@@ -85,8 +85,8 @@ final class RescuedWrites {
     }
 
     /**
-     * Leaves out a duplicate that would now be a click. A late one that may never have been committed is left out anyway,
-     * since it would move the end of its id's horizon. So is one that is too old now, which must not seem to be unbilled.
+     * Leaves out an attempt if the shard has its id from that time. It might now be a second click, move the end of its id's
+     * horizon, or seem to be unbilled because it is too old.
      */
     CompletableFuture<Stored> store(RescuedAttempts request) {
         List<Attempt> attempts = new ArrayList<>();
@@ -97,11 +97,7 @@ final class RescuedWrites {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < attempts.size(); place++) {
                         long stampMs = request.stampsMs()[place];
-                        Attempt attempt = attempts.get(place);
-                        boolean onlyIfUnknown = (!request.committed() && nowMs - stampMs > MARGIN_MS)
-                                || ClickRules.validity(attempt.eventTimeMs(), nowMs) == ItemStatus.TOO_OLD;
-                        long toMs = Math.min(stampMs + HORIZON_MS, onlyIfUnknown ? nowMs : leavingMs(nowMs));
-                        seekers.put(place, new Nearest(attempt.clickId(), stampMs, toMs));
+                        seekers.put(place, new Nearest(attempts.get(place).clickId(), stampMs, stampMs + HORIZON_MS));
                     }
                     return seekers;
                 })
@@ -118,8 +114,7 @@ final class RescuedWrites {
 
     /**
      * Leaves out a void that has been undone by a retraction which could not find it. A void with no time gets that of its
-     * click, if it would not find it without. That is for one which a fork has lost; if it may never have been committed, it is
-     * left out.
+     * click, if it would not find it without.
      */
     CompletableFuture<Stored> store(RescuedVerdicts request) {
         List<RescuedVerdicts.Row> rows = request.rows();
@@ -136,10 +131,8 @@ final class RescuedWrites {
                 })
                 .thenCompose(found -> {
                     Verdicts.Outlook stored = machine.verdictOutlook();
-                    List<Integer> kept = places(
-                            rows.size(),
-                            place -> !isUndone(rows.get(place), request.committed(), stored)
-                                    && (request.committed() || !found.containsKey(place)));
+                    List<Integer> kept =
+                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
                     List<Verdict> verdicts = kept.stream()
                             .map(place -> {
                                 Verdict verdict = rows.get(place).verdict();
@@ -150,16 +143,10 @@ final class RescuedWrites {
                                         : withTimeOf(named, verdict);
                             })
                             .toList();
-                    IntPredicate isUndoneSince =
-                            place -> isUndone(rows.get(kept.get(place)), request.committed(), machine.verdictOutlook());
                     return answer(
                             rows.size(),
                             kept,
-                            kept.isEmpty()
-                                    ? nothing()
-                                    : writes.store(
-                                            new StoreVerdicts(verdicts, List.of(), !request.committed()),
-                                            isUndoneSince));
+                            kept.isEmpty() ? nothing() : writes.store(new StoreVerdicts(verdicts, List.of(), true)));
                 });
     }
 

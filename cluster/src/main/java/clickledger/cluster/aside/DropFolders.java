@@ -1,0 +1,179 @@
+package clickledger.cluster.aside;
+
+import clickledger.cluster.log.LogPayload;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Where a node keeps the histories that its replicas have dropped: each in a numbered folder, which appears whole or not at
+ * all. They lie within the shard's folder, which may be a file system of its own. Its calls wait for the disk, and are safe
+ * for any thread.
+ */
+final class DropFolders {
+    static final int FORMAT = 3;
+
+    /** What a numbered folder may hold. All but the records have the names that they had in the shard's folder. */
+    static final String RECORDS = "records";
+
+    static final String LOG = "log";
+    static final String CHECKPOINT = "checkpoint";
+    static final String FILES = "files";
+    static final String RESCUED = "rescued";
+
+    /** An empty file, which says that no record may name some of the files. */
+    static final String UNLISTED = "unlisted";
+
+    /** Release 0.3.0 takes a folder for a node's only if it knows all the names in it, and it knows these forms. */
+    private static final String DROPPED = "/log.dropped";
+
+    private static final String ASIDE = "/log.aside";
+    private static final String LEAVING = DROPPED + "/leaving";
+    private static final String DRAFT = ".draft";
+    private static final int RECORDS_FILE_BYTES = 8 << 20;
+
+    /** One file of a folder's {@link #RECORDS}, which are numbered from 0. */
+    record Records(List<byte[]> records) {}
+
+    /** A history's folder. Its id is the time at which it was dropped. */
+    record Drop(ShardId shard, long id, boolean isSetAside) {
+        String path() {
+            return shard + (isSetAside ? ASIDE : DROPPED) + "/" + id;
+        }
+    }
+
+    private final Disk disk;
+    private final InstantSource clock;
+    private final AtomicLong lastId = new AtomicLong();
+
+    DropFolders(Disk disk, InstantSource clock) {
+        this.disk = disk;
+        this.clock = clock;
+    }
+
+    /** Before the replica starts: finishes what a crash cut short, and takes over what release 0.3.0 had rescued. */
+    synchronized void recover(ShardId shard) throws IOException {
+        for (String name : disk.list(shard + DROPPED)) {
+            if (name.endsWith(DRAFT)) {
+                disk.delete(shard + DROPPED + "/" + name);
+            }
+        }
+        list(shard).forEach(drop -> lastId.accumulateAndGet(drop.id(), Math::max));
+        finishLeaving(shard);
+        if (disk.exists(shard + "/" + RESCUED)) {
+            disk.rename(shard + "/" + RESCUED, nextPath(shard) + "/" + RESCUED);
+        }
+    }
+
+    List<Drop> list(ShardId shard) throws IOException {
+        List<Drop> drops = new ArrayList<>();
+        for (String folder : List.of(ASIDE, DROPPED)) {
+            for (String name : disk.list(shard + folder)) {
+                if (name.matches("\\d{1,18}")) {
+                    drops.add(new Drop(shard, Long.parseLong(name), folder.equals(ASIDE)));
+                }
+            }
+        }
+        return drops;
+    }
+
+    /** The replica may yet need what this copies. Only a file that can't be read is renamed. */
+    synchronized void write(ShardId shard, ReplacedArchive archive, List<LogPayload> commands) throws IOException {
+        List<Source<byte[]>> records = new ArrayList<>();
+        archive.records.forEach(record -> records.add(() -> record));
+        commands.forEach(command -> records.add(command::load));
+        String path = nextPath(shard);
+        List<String> unreadable = new ArrayList<>();
+        try {
+            if (archive.hasUnlistedFiles()) {
+                disk.replace(path + DRAFT + "/" + UNLISTED, new byte[0]);
+            }
+            for (String name : archive.files) {
+                String file = "/" + FILES + "/" + name;
+                try {
+                    copy(shard + file, path + DRAFT + file);
+                } catch (UnreadableException _) {
+                    unreadable.add(file);
+                }
+            }
+            for (int next = 0, file = 0; next < records.size(); file++) {
+                List<byte[]> some = new ArrayList<>();
+                for (long bytes = 0; next < records.size() && bytes < RECORDS_FILE_BYTES; next++) {
+                    some.add(records.get(next).read());
+                    bytes += some.getLast().length;
+                }
+                SmallFile.write(disk, path + DRAFT + "/" + RECORDS + "/" + file, FORMAT, new Records(some));
+            }
+            disk.rename(path + DRAFT, path);
+        } finally {
+            disk.delete(path + DRAFT);
+        }
+        for (String file : unreadable) {
+            disk.rename(shard + file, path + file);
+        }
+    }
+
+    synchronized void takeLog(ShardId shard, String path) throws IOException {
+        disk.rename(path, nextPath(shard) + "/" + LOG);
+    }
+
+    /** Takes the replica's checkpoint and files, if it has a checkpoint. */
+    synchronized void takeState(ShardId shard) throws IOException {
+        finishLeaving(shard);
+        if (disk.exists(shard + "/" + CHECKPOINT)) {
+            disk.rename(shard + "/" + CHECKPOINT, shard + LEAVING + "/" + CHECKPOINT);
+            finishLeaving(shard);
+        }
+    }
+
+    synchronized Drop setAside(Drop drop) throws IOException {
+        Drop aside = new Drop(drop.shard(), drop.id(), true);
+        disk.rename(drop.path(), aside.path());
+        return aside;
+    }
+
+    /** It is renamed first, since a part of a history could seem to be one that the shard lacks. */
+    synchronized void delete(Drop drop) throws IOException {
+        String doomed = drop.shard() + DROPPED + "/" + drop.id() + DRAFT;
+        disk.rename(drop.path(), doomed);
+        disk.delete(doomed);
+        for (String folder : List.of(ASIDE, DROPPED)) {
+            if (disk.list(drop.shard() + folder).isEmpty()) {
+                disk.delete(drop.shard() + folder);
+            }
+        }
+    }
+
+    /** The files follow their checkpoint, unless a new replica has stored another since. */
+    private void finishLeaving(ShardId shard) throws IOException {
+        String leaving = shard + LEAVING;
+        if (!disk.exists(leaving + "/" + CHECKPOINT)) {
+            return;
+        }
+        if (!disk.exists(leaving + "/" + FILES)
+                && !disk.exists(shard + "/" + CHECKPOINT)
+                && disk.exists(shard + "/" + FILES)) {
+            disk.rename(shard + "/" + FILES, leaving + "/" + FILES);
+        }
+        disk.rename(leaving, nextPath(shard));
+    }
+
+    private void copy(String from, String to) throws IOException {
+        Optional<byte[]> content = disk.read(from);
+        if (content.isPresent()) {
+            disk.replace(to, content.get());
+        }
+    }
+
+    private String nextPath(ShardId shard) {
+        long id = lastId.accumulateAndGet(clock.millis(), (last, nowMs) -> Math.max(last + 1, nowMs));
+        return new Drop(shard, id, false).path();
+    }
+}

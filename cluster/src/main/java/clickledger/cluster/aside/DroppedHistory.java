@@ -1,0 +1,197 @@
+package clickledger.cluster.aside;
+
+import clickledger.cluster.aside.DropFolders.Drop;
+import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.clicks.RescuedAttempts;
+import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.Salvage;
+import clickledger.core.replica.Salvage.Span;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads one dropped history from its end backward, with one file in memory at a time. Its calls wait for the disk, need one
+ * caller at a time, and fail on any read error. The next call goes on before the part that failed.
+ */
+final class DroppedHistory {
+    /** That of the files in {@code rescued/}. */
+    private static final int RESCUED_FORMAT = 1;
+
+    /** A span as it was read, and where to read it again. */
+    record Found(Span span, Source<Span> source) {}
+
+    private final Disk disk;
+    private final Drop drop;
+    private final Optional<Salvage> salvage;
+
+    /** What has yet to be read, in order: whole files, and the rest of the file that is open. */
+    private final Deque<Source<Stream<Source<Optional<Span>>>>> files = new ArrayDeque<>();
+
+    private final Deque<Source<Optional<Span>>> records = new ArrayDeque<>();
+    private List<byte[]> cached = List.of();
+    private int cachedFile = -1;
+    private boolean hasDamage;
+    private boolean isOneLog = true;
+
+    DroppedHistory(Disk disk, Drop drop, Quarantine.Replicas replicas) throws IOException {
+        this.disk = disk;
+        this.drop = drop;
+        salvage = replicas.salvage(drop.shard());
+        for (String name : disk.list(drop.path())) {
+            String path = drop.path() + "/" + name;
+            switch (name) {
+                case DropFolders.CHECKPOINT ->
+                    addArchive(
+                            ShardFolder.readCheckpoint(disk, path).orElseThrow().checkpoint());
+                case DropFolders.LOG -> files.add(() -> readLog(path));
+                case DropFolders.RESCUED -> files.add(() -> readRescued(path));
+                case DropFolders.RECORDS ->
+                    IntStream.range(0, disk.list(path).size()).forEach(this::addRecords);
+                case DropFolders.UNLISTED ->
+                    files.addFirst(() -> {
+                        throw new UnreadableException(
+                                "the list of its archive files", "they can only be imported by hand");
+                    });
+                default -> {}
+            }
+        }
+    }
+
+    /** The span before the one that it gave last. */
+    Optional<Found> previous() throws IOException {
+        while (!records.isEmpty() || !files.isEmpty()) {
+            if (records.isEmpty()) {
+                files.removeLast().read().forEach(records::add);
+                continue;
+            }
+            Source<Optional<Span>> record = records.removeLast();
+            Optional<Span> span = record.read();
+            if (span.isPresent()) {
+                return Optional.of(new Found(span.get(), () -> record.read().orElseThrow()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** False for what release 0.3.0 had rescued, which may be the last entries of several logs. */
+    boolean isOneLog() {
+        return isOneLog;
+    }
+
+    /** Whether a record of its log fails its checksum, which hides those behind it in the same file. */
+    boolean hasDamage() {
+        return hasDamage;
+    }
+
+    List<Request<?>> requests(Span span, boolean committed) throws IOException {
+        FileStore store = new MemoryFileStore();
+        for (String name : span.files()) {
+            try (FileStore.Sink sink = store.create(name)) {
+                sink.write(readFile(name));
+                var _ = sink.finish();
+            }
+        }
+        return span.requests(store, committed);
+    }
+
+    private byte[] readFile(String name) throws IOException {
+        String path = drop.path() + "/" + DropFolders.FILES + "/" + name;
+        return disk.read(path).orElseThrow(() -> new NoSuchFileException(disk.describe(path)));
+    }
+
+    private void addArchive(Checkpoint checkpoint) {
+        for (Function<FileStore, List<byte[]>> group : salvage.orElseThrow().archive(checkpoint, null)) {
+            files.add(() -> {
+                try (Disk.Store store = disk.openStore(drop.path() + "/" + DropFolders.FILES)) {
+                    return group.apply(store).stream().map(record -> decoded(() -> record));
+                }
+            });
+        }
+    }
+
+    private Stream<Source<Optional<Span>>> readLog(String path) throws IOException {
+        LogFolder.Commands found = new LogFolder(disk, path).commands();
+        hasDamage = found.hasDamage();
+        return found.byIndex().values().stream().map(payload -> decoded(payload::load));
+    }
+
+    private void addRecords(int file) {
+        files.add(() -> IntStream.range(0, recordsIn(file).size())
+                .mapToObj(place -> decoded(() -> recordsIn(file).get(place))));
+    }
+
+    private List<byte[]> recordsIn(int file) throws IOException {
+        if (cachedFile != file) {
+            String path = drop.path() + "/" + DropFolders.RECORDS + "/" + file;
+            cached = read(path, DropFolders.FORMAT, DropFolders.Records.class).records();
+            cachedFile = file;
+        }
+        return cached;
+    }
+
+    private Stream<Source<Optional<Span>>> readRescued(String folder) throws IOException {
+        isOneLog = false;
+        return disk.list(folder).stream()
+                .filter(name -> name.matches("\\d{10}"))
+                .map(name -> () -> {
+                    Rescued rescued = read(folder + "/" + name, RESCUED_FORMAT, Rescued.class);
+                    return Optional.of(
+                            new ReadyMade(Wire.decode(rescued.request(), Request.class), rescued.committed()));
+                });
+    }
+
+    private <T> T read(String path, int format, Class<T> type) throws IOException {
+        return SmallFile.read(disk, path, format, type).orElseThrow(() -> new NoSuchFileException(disk.describe(path)));
+    }
+
+    private Source<Optional<Span>> decoded(Source<byte[]> record) {
+        return () -> salvage.orElseThrow().decode(record.read());
+    }
+
+    /** A file that release 0.3.0 left in {@code rescued/}. */
+    private record Rescued(byte[] request, long notBeforeMs, boolean committed) {}
+
+    /** Its request, of rows that the release had already found the shard to lack. */
+    private record ReadyMade(Request<?> request, boolean isCommitted) implements Span {
+        @Override
+        public long rows() {
+            return switch (request) {
+                case RescuedAttempts attempts -> attempts.stampsMs().length;
+                case RescuedVerdicts verdicts -> verdicts.rows().size();
+                default -> 1;
+            };
+        }
+
+        @Override
+        public CompletableFuture<Salvage.Presence> findIn(Salvage.Leader leader) {
+            return CompletableFuture.completedFuture(Salvage.Presence.OTHER);
+        }
+
+        @Override
+        public List<String> files() {
+            return List.of();
+        }
+
+        @Override
+        public List<Request<?>> requests(FileStore files, boolean committed) {
+            return List.of(request);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package clickledger.cluster.aside;
+
+import clickledger.cluster.aside.SetAside.Resent;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.fraud.Rule;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.Salvage;
+import clickledger.core.replica.Salvage.Presence;
+import clickledger.core.replica.Salvage.Span;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a dropped history that its shard lacks. It runs on the node's loop. */
+final class MissingRows {
+    /** So many spans in a row don't end alike by chance, even on a manual clock that stands still. */
+    private static final int CONCLUSIVE_ENDS = 4;
+
+    private record Missing(Source<Span> source, long rows, boolean committed) {}
+
+    private final NodeLoop loop;
+    private final DroppedHistory history;
+    private final Salvage.Leader leader;
+    private final Deque<Missing> spans = new ArrayDeque<>();
+
+    /** Those before {@link #spans} that the shard seems to have. */
+    private final Deque<Missing> alike = new ArrayDeque<>();
+
+    private boolean isAtLastSpan = true;
+    private boolean hasFoundAll;
+    private @Nullable String unread;
+    private Resent resent = Resent.NONE;
+
+    private MissingRows(NodeLoop loop, DroppedHistory history, Salvage.Leader leader) {
+        this.loop = loop;
+        this.history = history;
+        this.leader = leader;
+    }
+
+    /** Goes back to the last span that the shard has. Unless history was lost, that takes a few questions. */
+    static CompletableFuture<MissingRows> find(NodeLoop loop, DroppedHistory history, Salvage.Leader leader) {
+        MissingRows missing = new MissingRows(loop, history, leader);
+        return Steps.repeat(() -> !missing.hasFoundAll, missing::stepBack).thenApply(_ -> missing);
+    }
+
+    DroppedHistory history() {
+        return history;
+    }
+
+    /** The shard may have the first rows of the first span, and any that a sender has repeated. */
+    long rows() {
+        return spans.stream().mapToLong(Missing::rows).sum();
+    }
+
+    /** Whether it shows that the shard has lost history. */
+    boolean hasCommittedRows() {
+        return spans.stream().anyMatch(Missing::committed);
+    }
+
+    /** Why a part of the history was passed over, if one was. */
+    @Nullable
+    String unread() {
+        return unread;
+    }
+
+    /** What {@link #resend} has done so far. */
+    Resent resent() {
+        return resent;
+    }
+
+    /** In their order, since the first attempt of an id is its click. */
+    CompletableFuture<?> resend() {
+        return Steps.drain(
+                new ArrayDeque<>(spans),
+                span -> read(() -> history.requests(span.source().read(), span.committed()))
+                        .thenCompose(
+                                requests -> Steps.drain(new ArrayDeque<>(requests.orElse(List.of())), this::send)));
+    }
+
+    private CompletableFuture<?> stepBack() {
+        return read(history::previous).thenCompose(read -> {
+            hasFoundAll = read.isPresent() && read.get().isEmpty();
+            return read.flatMap(previous -> previous)
+                    .map(this::compare)
+                    .orElseGet(() -> CompletableFuture.completedFuture(null));
+        });
+    }
+
+    private <T> CompletableFuture<Optional<T>> read(Callable<T> part) {
+        return loop.blocking(() -> Optional.of(part.call())).exceptionally(failure -> {
+            unread = Refusal.of(failure).getMessage();
+            return Optional.empty();
+        });
+    }
+
+    private CompletableFuture<Void> compare(DroppedHistory.Found found) {
+        Span span = found.span();
+        Missing missing =
+                new Missing(found.source(), span.rows(), span.isCommitted() || (!isAtLastSpan && history.isOneLog()));
+        isAtLastSpan = false;
+        if (span.rows() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return span.findIn(leader).thenAccept(presence -> {
+            if (presence == Presence.SAME_ROWS || (presence == Presence.FORGOTTEN && !alike.isEmpty())) {
+                hasFoundAll = true;
+                return;
+            }
+            alike.addFirst(missing);
+            if (presence == Presence.SAME_END) {
+                // Damage may hide that the entries before these were replaced.
+                hasFoundAll = alike.size() == CONCLUSIVE_ENDS || history.hasDamage();
+            } else {
+                alike.reversed().forEach(spans::addFirst);
+                alike.clear();
+            }
+        });
+    }
+
+    private CompletableFuture<?> send(Request<?> request) {
+        Request<?> wanted = request;
+        if (request instanceof RescuedVerdicts all) {
+            // The rule may be lost or retracted, and then nothing would withdraw its void.
+            RescuedVerdicts some =
+                    all.only(row -> !row.isVoid() || Rule.idOf(row.verdict().author()) == null);
+            resent = resent.plus(
+                    new Resent(0, 0, 0, all.rows().size() - some.rows().size()));
+            wanted = some;
+        }
+        return leader.ask(wanted).thenAccept(answer -> {
+            if (answer instanceof Stored stored) {
+                for (int row = 0; row < stored.statuses().length; row++) {
+                    resent = resent.plus(outcome(stored, row));
+                }
+            } else {
+                resent = resent.plus(new Resent(1, 0, 0, 0));
+            }
+        });
+    }
+
+    private static Resent outcome(Stored stored, int row) {
+        return switch (stored.status(row)) {
+            case ACCEPTED, PENDING, RETRACTED -> new Resent(1, 0, 0, 0);
+            case DUPLICATE, UNMATCHED -> new Resent(0, 1, 0, 0);
+            case TOO_OLD -> new Resent(0, 0, 1, 0);
+            case OTHER_TIME, OTHER_ADVERTISER, AMBIGUOUS, NO_VOID, TOO_MANY_WAITING -> new Resent(0, 0, 0, 1);
+            case IN_FUTURE -> throw new Refusal(Refusal.Code.CONFLICT, "the cluster time has yet to reach its clicks");
+            case EARLY -> throw new Refusal(Refusal.Code.CONFLICT, stored.whyEarly(row));
+        };
+    }
+}

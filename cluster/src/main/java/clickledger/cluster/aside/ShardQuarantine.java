@@ -1,0 +1,311 @@
+package clickledger.cluster.aside;
+
+import clickledger.cluster.aside.DropFolders.Drop;
+import clickledger.cluster.aside.SetAside.Resent;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.Steps;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what becomes of the histories that one shard's replicas have dropped on this node. It runs on the node's loop.
+ *
+ * <ul>
+ *   <li>One whose rows the shard has is deleted.
+ *   <li>One with committed rows that the shard lacks is set aside, and so is one that can't be read. From there only an
+ *       operator's resend or discard deletes it.
+ *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
+ *       if the node learns of lost history. Otherwise it stays for a while, in case an operator knows better.
+ * </ul>
+ */
+final class ShardQuarantine {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardQuarantine.class);
+
+    /** Twice the time for which a click can still be billed. */
+    private static final long KEEP_UNCONFIRMED_MS = 48 * 3_600_000L;
+
+    private static final int MAX_UNCONFIRMED = 16;
+
+    /** A node drops the histories of its shards one by one, each once it has caught up or copied a checkpoint. */
+    private static final long SAME_LOSS_MS = 3_600_000;
+
+    private static final int READS_BEFORE_GIVING_UP = 10;
+
+    /** A history, and what this run of the node has found out about it. */
+    private static final class Case {
+        Drop drop;
+
+        /** Null until it has been compared with the shard. */
+        @Nullable
+        Long missingRows;
+
+        @Nullable
+        String problem;
+
+        int failedReads;
+
+        Case(Drop drop) {
+            this.drop = drop;
+        }
+
+        boolean isUnconfirmed() {
+            return !drop.isSetAside() && missingRows != null;
+        }
+    }
+
+    private final ShardId shard;
+    private final Machine machine;
+    private final NodeLoop loop;
+    private final DropFolders folders;
+    private final Quarantine.Replicas replicas;
+    private final PatientLeader leader;
+    private final NavigableMap<Long, Case> cases = new TreeMap<>();
+    private CompletableFuture<Done> lastTurn = Steps.done();
+    private CompletableFuture<?> resending = Steps.done();
+    private Resent resent = Resent.NONE;
+
+    /** How often the folders may have changed, and how many of those changes {@link #cases} shows. */
+    private long changes;
+
+    private long listedChanges;
+
+    ShardQuarantine(
+            ShardId shard, Machine machine, DropFolders folders, Quarantine.Replicas replicas, PatientLeader leader) {
+        this.shard = shard;
+        this.machine = machine;
+        this.folders = folders;
+        this.replicas = replicas;
+        this.leader = leader;
+        loop = machine.loop();
+    }
+
+    void found(List<Drop> all) {
+        cases.keySet().retainAll(all.stream().map(Drop::id).toList());
+        all.forEach(drop -> cases.computeIfAbsent(drop.id(), _ -> new Case(drop)).drop = drop);
+    }
+
+    void changed() {
+        changes++;
+    }
+
+    Stream<SetAside.Item> items() {
+        return cases.values().stream()
+                .filter(each -> each.drop.isSetAside())
+                .map(each -> new SetAside.Item(
+                        each.drop.id(), shard.toString(), folderOf(each), each.missingRows, each.problem));
+    }
+
+    int unchecked() {
+        long known = cases.values().stream()
+                .filter(each -> !each.drop.isSetAside() && (each.missingRows == null || followsLoss(each)))
+                .count();
+        return (int) Math.max(known, changes == listedChanges ? 0 : 1);
+    }
+
+    boolean isResending() {
+        return !resending.isDone();
+    }
+
+    Resent resent() {
+        return resent;
+    }
+
+    void checkIfIdle() {
+        if (lastTurn.isDone()) {
+            Futures.orLog(check());
+        }
+    }
+
+    CompletableFuture<?> check() {
+        return forEachCase(this::check);
+    }
+
+    void resend() {
+        if (!isResending()) {
+            resent = Resent.NONE;
+            resending = forEachCase(this::resend);
+        }
+    }
+
+    CompletableFuture<Done> discard(long id) {
+        if (!cases.containsKey(id)) {
+            return Steps.done();
+        }
+        return inTurn(() -> {
+            Case found = cases.get(id);
+            if (found == null) {
+                return Steps.done();
+            }
+            LOG.warn("an operator has discarded {}", folderOf(found));
+            return delete(found);
+        });
+    }
+
+    CompletableFuture<Done> close() {
+        leader.giveUp();
+        return lastTurn;
+    }
+
+    private CompletableFuture<Done> check(Case each) {
+        if (each.missingRows == null && each.failedReads < READS_BEFORE_GIVING_UP) {
+            return compare(each).thenCompose(missing -> decide(each, missing));
+        }
+        if (each.drop.isSetAside()) {
+            return Steps.done();
+        }
+        if (each.missingRows == null || followsLoss(each)) {
+            return setAside(each);
+        }
+        long newer = cases.tailMap(each.drop.id(), false).values().stream()
+                .filter(Case::isUnconfirmed)
+                .count();
+        long ageMs = machine.wallClock().millis() - each.drop.id();
+        return newer >= MAX_UNCONFIRMED || ageMs >= KEEP_UNCONFIRMED_MS ? delete(each) : Steps.done();
+    }
+
+    private boolean followsLoss(Case each) {
+        return replicas.historyLostAtMs() > each.drop.id() - SAME_LOSS_MS;
+    }
+
+    private CompletableFuture<Done> decide(Case each, MissingRows missing) {
+        if (each.drop.isSetAside()) {
+            return Steps.done();
+        }
+        if (!missing.hasCommittedRows()) {
+            return missing.rows() == 0
+                            && missing.unread() == null
+                            && !missing.history().hasDamage()
+                    ? delete(each)
+                    : Steps.done();
+        }
+        replicas.historyWasLost(
+                shard,
+                "the shard had gone on without writes that it had confirmed, so this node has set aside up to "
+                        + missing.rows() + " attempts and verdicts");
+        return setAside(each);
+    }
+
+    /** A history goes only once all of it has taken effect. One that could not be sent is set aside, so that it shows. */
+    private CompletableFuture<Done> resend(Case each) {
+        return compare(each)
+                .thenCompose(missing -> decide(each, missing).thenCompose(_ -> send(each, missing)))
+                .exceptionallyCompose(failure -> {
+                    each.problem = Refusal.of(failure).getMessage();
+                    return each.drop.isSetAside() || leader.isClosed() ? Steps.done() : setAside(each);
+                });
+    }
+
+    private CompletableFuture<Done> send(Case each, MissingRows missing) {
+        return missing.resend()
+                .whenComplete((_, _) -> resent = resent.plus(missing.resent()))
+                .thenCompose(_ -> {
+                    String unread = missing.unread();
+                    if (unread != null) {
+                        throw new Refusal(Refusal.Code.UNAVAILABLE, unread);
+                    }
+                    each.problem = leftOver(missing);
+                    return each.problem == null && cases.containsValue(each) ? delete(each) : Steps.done();
+                });
+    }
+
+    private static @Nullable String leftOver(MissingRows missing) {
+        Resent sent = missing.resent();
+        if (sent.tooOld() + sent.leftOut() > 0) {
+            return "sent again, but " + sent.tooOld() + " attempts were over 24 h old and are not billed, and "
+                    + sent.leftOut() + " verdicts were a rule's voids or were rejected";
+        }
+        return missing.history().hasDamage() ? "sent again, but a part of the log fails its checksums" : null;
+    }
+
+    private CompletableFuture<MissingRows> compare(Case each) {
+        Drop drop = each.drop;
+        return loop.blocking(() -> new DroppedHistory(machine.data(), drop, replicas))
+                .thenCompose(history -> MissingRows.find(loop, history, leader))
+                .thenApply(missing -> {
+                    each.problem = missing.unread();
+                    each.missingRows = each.problem == null ? missing.rows() : null;
+                    each.failedReads += each.problem == null ? 0 : 1;
+                    return missing;
+                });
+    }
+
+    private CompletableFuture<Done> setAside(Case each) {
+        Drop drop = each.drop;
+        return loop.blocking(() -> folders.setAside(drop)).thenApply(aside -> {
+            each.drop = aside;
+            LOG.error("{} may lack confirmed rows, which are set aside in {}", shard, folderOf(each));
+            return Done.DONE;
+        });
+    }
+
+    private CompletableFuture<Done> delete(Case each) {
+        Drop drop = each.drop;
+        return loop.blocking(() -> {
+                    folders.delete(drop);
+                    return Done.DONE;
+                })
+                .thenApply(done -> {
+                    cases.remove(drop.id());
+                    return done;
+                });
+    }
+
+    /** Oldest first. It doesn't fail, and one history's failure holds up no other. */
+    private CompletableFuture<?> forEachCase(Function<Case, CompletableFuture<Done>> step) {
+        return inTurn(() -> list().thenCompose(_ -> Steps.drain(
+                        new ArrayDeque<>(cases.values()),
+                        each -> step.apply(each).exceptionally(failure -> failed(each, failure)))))
+                .exceptionally(failure -> {
+                    LOG.warn(
+                            "cannot list what {} has dropped: {}",
+                            shard,
+                            Refusal.of(failure).getMessage());
+                    return Done.DONE;
+                });
+    }
+
+    private CompletableFuture<?> list() {
+        long seen = changes;
+        return seen == listedChanges
+                ? Steps.done()
+                : loop.blocking(() -> folders.list(shard)).thenAccept(all -> {
+                    found(all);
+                    listedChanges = seen;
+                });
+    }
+
+    private Done failed(Case each, Throwable failure) {
+        each.problem = Refusal.of(failure).getMessage();
+        if (!(Refusal.unwrap(failure) instanceof Refusal)) {
+            LOG.warn("{} stays for now: {}", folderOf(each), each.problem);
+            each.failedReads++;
+            // A rename that fails may have been made.
+            changed();
+        }
+        return Done.DONE;
+    }
+
+    private String folderOf(Case each) {
+        return machine.data().describe(each.drop.path());
+    }
+
+    private CompletableFuture<Done> inTurn(Supplier<CompletableFuture<Done>> work) {
+        CompletableFuture<Done> outcome = lastTurn.thenCompose(_ -> leader.isClosed() ? Steps.done() : work.get());
+        lastTurn = outcome.handle((_, _) -> Done.DONE);
+        return outcome;
+    }
+}
