@@ -18,6 +18,7 @@ import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
 import clickledger.cli.fraud.VoidCommand;
 import clickledger.cli.local.LocalCommand;
+import clickledger.cli.members.FoundCommand;
 import clickledger.cli.members.InitCommand;
 import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.NodeCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             LocalCommand.class,
             InitCommand.class,
+            FoundCommand.class,
             StatusCommand.class,
             TokenCommand.class,
             CountsCommand.class,

@@ -263,7 +263,10 @@ class ReleaseTest {
                         .start());
     }
 
-    private void awaitHealthy() {
+    private void awaitHealthy() throws Exception {
+        if (!Files.exists(home.resolve("cluster/admin/founded"))) {
+            succeed("./clickledger found --dir cluster/admin");
+        }
         eventually().until(() -> run("./clickledger status --dir cluster/admin").exitCode() == 0);
     }
 

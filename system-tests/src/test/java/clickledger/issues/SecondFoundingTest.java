@@ -12,12 +12,10 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.contract.ManualCluster;
-import clickledger.core.io.FormatVersion;
 import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.StartsFirst;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,10 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** All founders start from the folders that they were created with, and so found an empty cluster with the same id. */
+/** All founders start from the folders that they were created with, and a stale copy of the admin folder may found them again. */
 @Tag("faults")
 @StartsFirst
 class SecondFoundingTest {
@@ -41,10 +37,9 @@ class SecondFoundingTest {
     @TempDir
     Path folder;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aSurvivorKeepsItsHistoryAndTheEmptyClusterStops(int formatVersion) throws IOException {
-        try (ManualCluster cluster = new ManualCluster(founders(3, formatVersion), NOON)) {
+    @Test
+    void aSurvivorKeepsItsHistoryAndTheEmptyClusterStops() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(founders(3), NOON)) {
             for (int i = 0; i < 100; i++) {
                 cluster.store("/v1/clicks", clicks(i));
             }
@@ -55,6 +50,7 @@ class SecondFoundingTest {
             for (LocalNode node : nodes) {
                 startAsCreated(node);
             }
+            foundFromAStaleFolder(cluster.local());
             eventually().until(() -> nodes.stream().allMatch(LocalCluster::isReady));
 
             putBack(nodes.get(2));
@@ -78,7 +74,7 @@ class SecondFoundingTest {
 
     @Test
     void itAlsoStopsIfTheSurvivorsHaveALeader() throws Exception {
-        LocalCluster local = oneFounder();
+        LocalCluster local = founders(1);
         try (ManualCluster cluster = new ManualCluster(local, NOON)) {
             growAndClick(cluster);
             local.node(1).kill();
@@ -87,6 +83,7 @@ class SecondFoundingTest {
 
             signalSurvivors(local, "-STOP");
             startAsCreated(local.node(1));
+            foundFromAStaleFolder(local);
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
             signalSurvivors(local, "-CONT");
 
@@ -98,12 +95,13 @@ class SecondFoundingTest {
     }
 
     @Test
-    void inFormatVersion1ASurvivorWithNoCheckpointKeepsItsLogs() throws Exception {
-        LocalCluster local = founders(1, 1);
+    void aSurvivorWithNoCheckpointKeepsItsLogs() throws Exception {
+        LocalCluster local = founders(1);
         try (ManualCluster cluster = new ManualCluster(local, NOON)) {
             growAndClick(cluster);
             local.kill();
             startAsCreated(local.node(1));
+            foundFromAStaleFolder(local);
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
 
             local.node(2).start(Launch.PLAIN);
@@ -120,20 +118,18 @@ class SecondFoundingTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a confirmed click, sent again")
     void anEmptyClusterThatMeetsNoSurvivorConfirmsNothing() throws IOException {
-        LocalCluster local = oneFounder();
+        LocalCluster local = founders(1);
         try (ManualCluster cluster = new ManualCluster(local, NOON)) {
             growAndClick(cluster);
             local.kill();
             startAsCreated(local.node(1));
-            eventually().until(() -> LocalCluster.isReady(local.node(1)));
+            Command again = Command.run(local.directory(), "found");
 
-            assertThat(cluster.store("/v1/clicks", clicks(0))
-                            .required("accepted")
-                            .asInt())
-                    .as("a confirmed click, sent again")
-                    .isZero();
+            assertThat(again.exitCode()).isOne();
+            assertThat(again.err()).contains("has been founded before");
+            assertThat(Command.run(local.directory(), "status").err()).contains("not founded");
+            assertThat(cluster.node(1).post("/v1/clicks", clicks(0)).status()).isEqualTo(503);
         }
     }
 
@@ -153,15 +149,11 @@ class SecondFoundingTest {
         }
     }
 
-    private LocalCluster oneFounder() throws IOException {
-        return founders(1, FormatVersion.newest());
-    }
-
-    private LocalCluster founders(int nodes, int formatVersion) throws IOException {
-        Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
-        LocalCluster local = LocalCluster.create(
-                folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, NOON, small));
-        for (LocalNode node : local.nodes()) {
+    @Test
+    void whatAnEarlierReleaseCreatedIsNeverFounded() throws IOException {
+        LocalCluster local = founders(1);
+        LocalNode node = local.node(1);
+        try {
             ClusterDefinition newest = node.config().definition();
             new ClusterDefinition(
                             newest.spec(),
@@ -171,10 +163,25 @@ class SecondFoundingTest {
                             newest.local(),
                             newest.settings(),
                             null,
-                            formatVersion)
+                            2)
                     .write(node.configDir());
+            node.start(Launch.PLAIN);
+
+            assertThat(Command.run(local.directory(), "found").err()).contains("an earlier release", "run init again");
+            assertThat(LocalCluster.isReady(node)).isFalse();
+        } finally {
+            local.kill();
         }
-        return local;
+    }
+
+    private LocalCluster founders(int nodes) throws IOException {
+        Map<String, String> small = Map.of("memory.heap", "512m", "memory.ids", "64m", "shards", "1");
+        return LocalCluster.create(folder.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, NOON, small));
+    }
+
+    private static void foundFromAStaleFolder(LocalCluster local) throws IOException {
+        Files.delete(local.directory().resolve("founded"));
+        Command.run(local.directory(), "found").succeeded();
     }
 
     private static void growAndClick(ManualCluster cluster) {

@@ -106,6 +106,7 @@ class ShutOutTest {
         for (int node = 1; node <= nodes; node++) {
             start("node-" + node);
         }
+        clickledger("found --dir", home.resolve("admin")).succeeded();
         awaitHealthy();
     }
 

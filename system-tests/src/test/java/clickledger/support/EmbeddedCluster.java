@@ -38,6 +38,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             for (int id = 1; id <= NODES; id++) {
                 start(id);
             }
+            local.foundIfNew(() -> {});
             await().atMost(Duration.ofMinutes(2))
                     .until(() -> local.nodes().stream().allMatch(LocalCluster::isReady));
             client = ClusterOptions.of(directory).client().open();

@@ -124,6 +124,7 @@ public final class LocalCluster {
 
     /** Writes a cluster that was planned for that port into a vacant folder. */
     public static LocalCluster write(Path directory, int port, NewCluster founding) throws IOException {
+        FoundingRecord.forget(directory);
         List<Member> members = founding.definition().founders();
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
@@ -211,18 +212,34 @@ public final class LocalCluster {
         }
     }
 
-    /** Waits until every node serves, and fails as soon as one exits. */
+    public FoundingRecord founding() {
+        return new FoundingRecord(directory, nodes().getFirst().config().definition());
+    }
+
+    /** Its nodes must have been started. {@code whileWaiting} may throw to end the wait. */
+    public void foundIfNew(Runnable whileWaiting) throws IOException {
+        FoundingRecord record = founding();
+        if (record.mayFound() && !record.found(urls(), START_LIMIT, _ -> whileWaiting.run())) {
+            throw new IOException(
+                    "the cluster was not founded; see " + nodes().getFirst().logFile());
+        }
+    }
+
+    /** Founds the cluster if it is new, and waits until every node serves. Fails as soon as one exits. */
     public void awaitReady() throws IOException {
         List<LocalNode> nodes = nodes();
+        foundIfNew(() -> {
+            try {
+                requireRunning(nodes);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
         for (LocalNode awaited : nodes) {
             boolean settled = Polling.until(
                     START_LIMIT,
                     () -> nodes.stream().anyMatch(node -> node.process().isEmpty()) || isReady(awaited));
-            for (LocalNode node : nodes) {
-                if (node.process().isEmpty()) {
-                    throw new IOException("node " + node.id() + " exited: " + lastLogLine(node));
-                }
-            }
+            requireRunning(nodes);
             if (!settled) {
                 throw new IOException("node " + awaited.id() + " is not ready; see " + awaited.logFile());
             }
@@ -274,6 +291,14 @@ public final class LocalCluster {
                 Setting.PEER_LISTEN, HOST + ":" + LocalPorts.peerPort(port, id),
                 Setting.MEMORY_HEAP, (NodeConfig.defaultHeapBytes(shareBytes) >> 20) + "m",
                 Setting.MEMORY_IDS, (NodeConfig.defaultIdBytes(shareBytes) >> 20) + "m");
+    }
+
+    private static void requireRunning(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            if (node.process().isEmpty()) {
+                throw new IOException("node " + node.id() + " exited: " + lastLogLine(node));
+            }
+        }
     }
 
     private static String lastLogLine(LocalNode node) throws IOException {

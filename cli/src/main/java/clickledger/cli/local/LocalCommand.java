@@ -107,7 +107,7 @@ public final class LocalCommand {
         boolean wasDown =
                 cluster.nodes().stream().allMatch(node -> node.process().isEmpty());
         cluster.start(Launch.PLAIN);
-        if (wasDown) {
+        if (wasDown || cluster.founding().mayFound()) {
             cluster.awaitReady();
         }
     }

@@ -82,6 +82,7 @@ public final class InitCommand implements Callable<Integer> {
                 cluster.replicas(),
                 Tolerance.of(cluster.spec(), members, cluster.replicas()).inWords());
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());
+        report.printf("Once all nodes run: clickledger found --dir %s%n", admin.directory());
         report.flush();
         return 0;
     }

@@ -8,6 +8,9 @@ import tools.jackson.databind.JsonNode;
 
 /** One look at the cluster: its health, if a node answered, and the first thing that is wrong. */
 public record Look(@Nullable JsonNode health, @Nullable String problem) {
+    private static final String UNFOUNDED =
+            "not founded: a new cluster begins with clickledger found; for any other, see docs/runbooks.md#founded-twice";
+
     /** A late seal may wait for the very release that is being installed, so it must not hold up the next node's turn. */
     Look withoutLateSealAmidUpgrade() {
         boolean excused = health != null
@@ -27,13 +30,24 @@ public record Look(@Nullable JsonNode health, @Nullable String problem) {
                     .map(check -> "not " + check.get("name").stringValue() + ": "
                             + check.at("/problems/0").stringValue())
                     .findFirst();
-            return new Look(health, problem.orElse(null));
+            return new Look(
+                    health,
+                    problem.map(first -> isUnfounded(client) ? UNFOUNDED : first)
+                            .orElse(null));
         } catch (ApiException e) {
             // Waiting cures no wrong token.
             if (e.status() / 100 == 4) {
                 throw e;
             }
             return new Look(null, (e.status() == 0 ? "no node answers: " : "no node can tell: ") + e.getMessage());
+        }
+    }
+
+    private static boolean isUnfounded(ClickLedgerClient client) {
+        try {
+            return !client.get("/v1/founding").path("founded").asBoolean(true);
+        } catch (ApiException _) {
+            return false;
         }
     }
 }

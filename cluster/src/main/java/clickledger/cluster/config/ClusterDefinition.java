@@ -1,6 +1,7 @@
 package clickledger.cluster.config;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Since;
 import clickledger.core.model.BillingCalendar;
@@ -148,6 +149,10 @@ public record ClusterDefinition(
     public boolean forTests() {
         String purpose = settings.getOrDefault(Setting.PURPOSE.name(), Setting.PURPOSE.fallback());
         return local || spec.manualClock() || Setting.PURPOSE.parse(purpose) == Setting.Purpose.TEST;
+    }
+
+    public boolean allows(FormatGate gate) {
+        return gate.isOpenAt(formatVersion);
     }
 
     public boolean choseReplicas() {

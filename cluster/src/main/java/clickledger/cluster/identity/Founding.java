@@ -9,10 +9,13 @@ import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.raft.MemberId;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds out which disks found the cluster. An empty disk could be a new cluster's or a replacement, so each founder records one whole
- * list of disks, for good. Those found only if all founders have recorded the same. The first founder draws it up once all the
- * others answer it together, so that a disk which is lost before then is in no list. All but the constructor runs on the loop.
+ * list of disks, for good. Those found only if all founders have recorded the same. The first founder draws it up once an
+ * operator consents to the disks that answer it together. All but the constructor runs on the loop.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -42,7 +45,12 @@ final class Founding {
     private final Disk config;
     private final List<Integer> founders;
     private final MemberId disk;
+    private final boolean unasked;
     private final Map<Integer, FirstDisks> answers = new HashMap<>();
+
+    /** The first disk of each founder that has answered its last call. */
+    private final Map<Integer, MemberId> offered = new TreeMap<>();
+
     private final CompletableFuture<Optional<FirstDisks>> outcome = new CompletableFuture<>();
     private FirstDisks known;
     private FirstDisks stored;
@@ -68,6 +76,7 @@ final class Founding {
         this.disk = disk;
         loop = machine.loop();
         config = machine.config();
+        unasked = machine.foundsUnasked();
         Optional<FirstDisks> found = FirstDisks.read(config);
         FirstDisks own =
                 new FirstDisks(mayBeFirst && founders.contains(disk.node()) ? List.of(disk) : List.of(), false);
@@ -78,6 +87,7 @@ final class Founding {
             known.write(config);
         }
         stored = known;
+        known.of(disk.node()).ifPresent(first -> offered.put(disk.node(), first));
     }
 
     /** Completes with the founders' disks if this disk is one of them, and with nothing once it is clear that it isn't. */
@@ -90,12 +100,27 @@ final class Founding {
     }
 
     void serve() {
+        transport.serve(FoundingState.Read.class, (_, _) -> CompletableFuture.supplyAsync(this::state, loop));
+        transport.serve(
+                FoundingState.Consent.class,
+                (_, consent) -> CompletableFuture.supplyAsync(() -> consent(consent.disks()), loop));
         transport.serve(
                 Introduce.class,
                 (_, introduce) -> CompletableFuture.completedFuture(introduce).thenComposeAsync(_ -> save(), loop));
     }
 
     void start() {
+        if (!isWhole(known) && isKnownAsFirst(known)) {
+            LOG.info(
+                    "this node knows of no founding yet. If the cluster is new, start all its nodes and run: clickledger found");
+        }
+        if (unasked && founders.equals(List.of(disk.node())) && !isWhole(known) && isKnownAsFirst(known)) {
+            drawUp(offered);
+        }
+        askAll();
+    }
+
+    private void askAll() {
         if (closed) {
             return;
         }
@@ -107,10 +132,15 @@ final class Founding {
             for (Member member : directory.members()) {
                 if (member.id() != disk.node()) {
                     Futures.mayBeRefused(loop.adopt(transport.call(member.id(), introduce, TIMEOUT_MS))
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    offered.remove(member.id());
+                                }
+                            })
                             .thenAccept(answer -> heard(member.id(), answer, round)));
                 }
             }
-            loop.schedule(outcome.isDone() ? IDLE_MS : URGENT_MS, this::start);
+            loop.schedule(outcome.isDone() ? IDLE_MS : URGENT_MS, this::askAll);
         }
     }
 
@@ -123,12 +153,18 @@ final class Founding {
     /** @param round the first disks that the founders have named as theirs, when asked together with this node */
     private void heard(int node, FirstDisks answer, Map<Integer, MemberId> round) {
         if (founders.contains(node)) {
-            answer.of(node).ifPresent(first -> round.put(node, first));
+            answer.of(node).ifPresent(first -> {
+                round.put(node, first);
+                offered.put(node, first);
+            });
         }
         if (answer.agreed() ? !known.agreed() : isWhole(answer) && !isWhole(known)) {
             known = answer;
-        } else if (!isWhole(known) && round.size() == founders.size() && disk.node() == founders.getFirst()) {
-            known = new FirstDisks(List.copyOf(round.values()), false);
+        } else if (unasked
+                && !isWhole(known)
+                && round.size() == founders.size()
+                && disk.node() == founders.getFirst()) {
+            drawUp(round);
         }
         if (!answer.equals(answers.put(node, answer)) && !known.agreed() && contradicts(answer)) {
             LOG.warn(
@@ -140,16 +176,49 @@ final class Founding {
         review();
     }
 
+    private FoundingState state() {
+        if (isWhole(known)) {
+            return new FoundingState(stored.agreed(), names(known.disks()), List.of());
+        }
+        List<Integer> absent =
+                founders.stream().filter(node -> !offered.containsKey(node)).toList();
+        boolean mayDrawUp = absent.isEmpty() && disk.node() == founders.getFirst();
+        return new FoundingState(false, mayDrawUp ? names(offered.values()) : List.of(), absent);
+    }
+
+    private FoundingState consent(List<String> disks) {
+        if (disks.isEmpty() || !disks.equals(state().disks())) {
+            throw new Refusal(Refusal.Code.CONFLICT, "these are not the disks that node " + disk.node() + " names now");
+        }
+        if (!isWhole(known)) {
+            drawUp(offered);
+            review();
+        }
+        return state();
+    }
+
+    private static List<String> names(Collection<MemberId> disks) {
+        return disks.stream()
+                .map(first -> first.node() + ":" + HexFormat.of().toHexDigits(first.incarnation()))
+                .toList();
+    }
+
+    /** A lone founder has nobody to agree with. */
+    private void drawUp(Map<Integer, MemberId> disks) {
+        known = new FirstDisks(List.copyOf(disks.values()), founders.size() == 1);
+    }
+
     private boolean contradicts(FirstDisks answer) {
         return isWhole(answer) && !answer.disks().equals(known.disks());
     }
 
+    /** A node's own disk alone is only its offer. */
     private boolean isWhole(FirstDisks list) {
-        return list.agreed() || list.disks().size() == founders.size();
+        return list.agreed() || (founders.size() > 1 && list.disks().size() == founders.size());
     }
 
     private void review() {
-        if (known.disks().size() == founders.size()
+        if (isWhole(known)
                 && founders.stream()
                         .allMatch(node ->
                                 node == disk.node() ? isKnownAsFirst(known) : known.equals(answers.get(node)))) {

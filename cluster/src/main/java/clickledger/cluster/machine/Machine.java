@@ -33,6 +33,11 @@ public interface Machine {
 
     InstantSource wallClock();
 
+    /** Whether any list of blank disks may found the cluster, as on a simulated machine, which has no operator. */
+    default boolean foundsUnasked() {
+        return false;
+    }
+
     /** Unpredictable enough for ids. Safe for any thread. */
     RandomGenerator random();
 }

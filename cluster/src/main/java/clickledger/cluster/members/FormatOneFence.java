@@ -85,7 +85,9 @@ final class FormatOneFence implements Transport {
     }
 
     private boolean passes(int node, Request<?> request) {
+        // The roster that a new node is given names version 1, whatever the cluster writes. It has no replicas yet.
         return !isUp()
+                || RosterCopy.isForNewNode(roster.get())
                 || node == self()
                 || request instanceof ReleaseReport.Read
                 || request instanceof RosterCopy.Ask

@@ -190,7 +190,7 @@ public final class RosterCopy {
         save();
     }
 
-    private static boolean isForNewNode(Roster known) {
+    static boolean isForNewNode(Roster known) {
         return known.targets().isEmpty();
     }
 

@@ -8,11 +8,11 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.identity.FoundingState;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.HeldPorts;
 import clickledger.cluster.net.PeerTransport;
@@ -21,7 +21,6 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.time.NodeClock;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -63,6 +62,7 @@ final class TestCluster implements AutoCloseable {
     private final AtomicLong numbers = new AtomicLong();
     private final HeldPorts heldPorts = new HeldPorts();
     private final ClusterDefinition definition;
+    private boolean founded;
 
     TestCluster(Path root, int size, int replicas) throws IOException {
         List<Integer> ports = new ArrayList<>();
@@ -87,6 +87,21 @@ final class TestCluster implements AutoCloseable {
             throw e;
         }
         return cluster;
+    }
+
+    /** Stands in for the operator. */
+    private void foundOnceAllRun() {
+        if (founded || running().size() < definition.founders().size()) {
+            return;
+        }
+        founded = true;
+        Transport first = node(1).transport;
+        List<String> disks = await().until(
+                        () -> first.call(1, new FoundingState.Read(), PATIENT_MS)
+                                .join()
+                                .disks(),
+                        named -> !named.isEmpty());
+        first.call(1, new FoundingState.Consent(disks), PATIENT_MS).join();
     }
 
     static ConditionFactory await() {
@@ -247,11 +262,6 @@ final class TestCluster implements AutoCloseable {
                         () -> Instant.now().plusMillis(clockOffsetMs));
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
-                // A whole node answers this from its copy of the roster.
-                transport.serve(
-                        ReleaseReport.Read.class,
-                        (_, _) -> CompletableFuture.completedFuture(
-                                new ReleaseReport("test", FormatVersion.newest(), directory.formatVersion())));
                 Peers peers = new Peers(
                         transport,
                         directory,
@@ -277,6 +287,7 @@ final class TestCluster implements AutoCloseable {
                         CompletableFuture.completedFuture(List.of()),
                         _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
                 router.attach(host);
+                foundOnceAllRun();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

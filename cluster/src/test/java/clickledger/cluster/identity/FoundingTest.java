@@ -1,9 +1,11 @@
 package clickledger.cluster.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import java.io.IOException;
@@ -28,6 +30,41 @@ class FoundingTest {
         c.start();
 
         assertAllFounded(rig);
+    }
+
+    @Test
+    void blankDisksFoundOnlyOnceAnOperatorHasNamedThem() {
+        rig.needsConsent = true;
+        a.start();
+        b.start();
+        rig.runFor(2000);
+        assertThat(a.ask(new FoundingState.Read())).isEqualTo(new FoundingState(false, List.of(), List.of(3)));
+
+        c.start();
+        rig.runFor(10_000);
+        assertThat(rig.nodes).noneMatch(node -> node.identity.shards().isDone());
+
+        List<String> disks = a.ask(new FoundingState.Read()).disks();
+        a.ask(new FoundingState.Consent(disks));
+        assertAllFounded(rig);
+        assertThat(c.ask(new FoundingState.Consent(disks))).isEqualTo(new FoundingState(true, disks, List.of()));
+    }
+
+    @Test
+    void aConsentThatArrivesLateFoundsNoOtherDisks() {
+        rig.needsConsent = true;
+        rig.nodes.forEach(Node::start);
+        rig.runFor(2000);
+        FoundingState.Consent late =
+                new FoundingState.Consent(a.ask(new FoundingState.Read()).disks());
+        assertThat(late.disks()).hasSize(3);
+        c.data.empty();
+        c.start();
+        rig.runFor(2000);
+
+        assertThatThrownBy(() -> a.ask(late)).hasCauseInstanceOf(Refusal.class);
+        rig.runFor(10_000);
+        assertThat(rig.nodes).noneMatch(node -> node.identity.shards().isDone());
     }
 
     /** With ids derived from the cluster's, the disks of the two foundings would take each other for one group. */

@@ -58,6 +58,8 @@ public final class Rig {
     private final RandomGenerator random;
     private final Set<List<Integer>> cutLinks = new HashSet<>();
 
+    boolean needsConsent;
+
     public Rig(long seed) {
         this(
                 seed,
@@ -163,6 +165,10 @@ public final class Rig {
 
         void kill() {
             life = null;
+        }
+
+        <R> R ask(Request<R> request) {
+            return await(life.call(id, request, 1000));
         }
 
         boolean isUp() {
@@ -304,6 +310,11 @@ public final class Rig {
         @Override
         public InstantSource wallClock() {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean foundsUnasked() {
+            return !needsConsent;
         }
 
         @Override

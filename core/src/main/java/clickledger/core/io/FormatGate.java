@@ -12,6 +12,8 @@ public enum FormatGate {
     SET_ASIDE(3),
 
     // The nodes and their shards
+    /** Only a cluster that was created with it has an admin folder which knows whether it was founded. */
+    FOUNDING_BY_COMMAND(3),
 
     // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */

@@ -86,7 +86,7 @@ final class Adjuster {
     /** The ledger agrees with these recounts, so a node that gave another has erred, and must not build on that. */
     void overruleAllBut(ByShard<Result> right) {
         for (Opinion opinion : disputed) {
-            if (context.formatVersion() >= 2 && !opinion.figures().equals(figures(right.get(opinion.shard())))) {
+            if (!opinion.figures().equals(figures(right.get(opinion.shard())))) {
                 Futures.mayBeRefused(context.shards()
                         .callNode(opinion.node(), new Recounting.Forget(opinion.shard()), FIRST_TIMEOUT_MS));
             }
@@ -170,15 +170,7 @@ final class Adjuster {
 
     /** The barrier shows that this is no deposed leader, whose successor has sealed the period. */
     private CompletableFuture<Boolean> mustReopen(ShardId ledger) {
-        if (context.formatVersion() < 2) {
-            return SealBasis.leaderHasClosed(context, ledger, period).thenApply(closed -> {
-                if (closed) {
-                    throw SealBasis.needsUpgrade(ledger + " has closed " + BillingCalendar.name(period)
-                            + " with other figures than the recount's");
-                }
-                return false;
-            });
-        }
+
         return context.shards()
                 .callLeader(ledger, new Sealing.AskClosed(period, true), FIRST_TIMEOUT_MS)
                 .thenCompose(answer -> answer.closed()

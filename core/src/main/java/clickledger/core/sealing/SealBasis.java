@@ -11,7 +11,6 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
-import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ControlContext;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that the shards still have the history that a seal rests on. A shard loses that only in a fork, or with most of its disks.
  * Clicks that are then stored again would be billed twice, and a ledger shard could close no later period.
- * Format version 1 can undo neither a seal nor a close, so there a loss holds sealing until the upgrade is finished.
  */
 final class SealBasis {
     private static final long TIMEOUT_MS = 10_000;
@@ -76,11 +74,7 @@ final class SealBasis {
         if (newest == null || !newest.clusterId().equals(context.spec().clusterId())) {
             return completedFuture(Done.DONE);
         }
-        return each(
-                        shards,
-                        shard -> shard.kind() == ShardId.Kind.LEDGER && context.formatVersion() < 2
-                                ? leaderHasClosed(context, shard, newest.period())
-                                : confirmed(shard, asked -> keeps(asked, newest, chain)))
+        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest, chain)))
                 .thenCompose(kept -> kept.contains(false)
                         ? withdraw(newest, shards.get(kept.indexOf(false)))
                         : completedFuture(Done.DONE));
@@ -93,10 +87,7 @@ final class SealBasis {
             if (current) {
                 return Done.DONE;
             }
-            if (context.formatVersion() >= 2) {
-                Futures.mayBeRefused(
-                        context.shards().callNode(node, new Recounting.Forget(recounter.shard()), TIMEOUT_MS));
-            }
+            Futures.mayBeRefused(context.shards().callNode(node, new Recounting.Forget(recounter.shard()), TIMEOUT_MS));
             recounter.moveOn();
             throw new Refusal(
                     Refusal.Code.CONFLICT,
@@ -104,22 +95,8 @@ final class SealBasis {
         });
     }
 
-    /** As format version 1 can ask it. One replica's word may hold sealing, but must undo nothing. */
-    static CompletableFuture<Boolean> leaderHasClosed(ReplicaContext context, ShardId ledger, int period) {
-        return context.shards()
-                .callLeader(ledger, new CountReads.ReadStatus(), TIMEOUT_MS)
-                .thenApply(status -> status.closedThroughPeriod() >= period);
-    }
-
-    static Refusal needsUpgrade(String why) {
-        return new Refusal(Refusal.Code.CONFLICT, why + "; to seal that day anew, run `clickledger upgrade finish`");
-    }
-
     private CompletableFuture<Done> withdraw(Seal seal, ShardId loser) {
         String why = loser + " has lost the history in which " + BillingCalendar.name(seal.period()) + " was sealed";
-        if (context.formatVersion() < 2) {
-            throw needsUpgrade(why);
-        }
         return control.propose(new Withdraw(seal.hash())).thenApply(withdrawn -> {
             if (withdrawn.equals(true)) {
                 context.mended(
@@ -147,9 +124,7 @@ final class SealBasis {
                 ? asked.call(new Sealing.AskClosed(seal.period(), asked.node() == null))
                         .thenApply(Sealing.IsClosed::closed)
                 : hasCut(asked, seal.period(), seal.archives().get(asked.shard()))
-                        .thenCompose(hasRows -> hasRows && context.formatVersion() >= 2
-                                ? hasCarried(asked, seal, chain)
-                                : completedFuture(hasRows));
+                        .thenCompose(hasRows -> hasRows ? hasCarried(asked, seal, chain) : completedFuture(hasRows));
     }
 
     /**

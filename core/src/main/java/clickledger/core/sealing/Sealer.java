@@ -71,8 +71,7 @@ final class Sealer {
     void start() {
         term.execute(this::awaitCut);
         // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
-        // In format version 1 that takes an operator, who must be told.
-        Waits check = context.formatVersion() < 2 ? waits : new Waits(context.loop(), term);
+        Waits check = new Waits(context.loop(), term);
         term.execute(() -> context.loop().orStop(check.until("the last seal", () -> basis.requireKept(chain))));
     }
 
@@ -142,8 +141,7 @@ final class Sealer {
                         recounts,
                         ByShard.inIdOrder(hashed),
                         gaps.gapsOf(period),
-                        chain.last(),
-                        context.formatVersion())));
+                        chain.last())));
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */

@@ -28,8 +28,7 @@ public final class Seals {
             ByShard<Result> recounts,
             ByShard<HashedPeriod> hashed,
             List<Gap> gaps,
-            @Nullable Seal previous,
-            int formatVersion) {
+            @Nullable Seal previous) {
         ByShard<ClosedPeriod> closes = hashed.map(HashedPeriod::closed);
         ByShard<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
         Reconciliation reconciliation = reconcile(recounts.values(), closes.values());
@@ -51,7 +50,7 @@ public final class Seals {
                 hash,
                 ClickRules.VERSION,
                 gaps,
-                formatVersion >= 2);
+                true);
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 

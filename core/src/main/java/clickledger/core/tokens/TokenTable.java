@@ -292,9 +292,7 @@ public final class TokenTable implements Concern {
                 : new Refusal(
                         Refusal.Code.CONFLICT,
                         "this cluster holds at most " + most + " tokens, revoked ones included; for more, "
-                                + (entry.limit() > 0
-                                        ? "raise memory.heap on every node to 4 KiB a token"
-                                        : "finish the upgrade"));
+                                + "raise memory.heap on every node to 4 KiB a token");
     }
 
     private Object revoke(Revoked entry) {

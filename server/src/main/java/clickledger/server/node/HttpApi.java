@@ -2,6 +2,7 @@ package clickledger.server.node;
 
 import clickledger.server.admin.BackupRoutes;
 import clickledger.server.admin.ClockRoutes;
+import clickledger.server.admin.FoundingRoutes;
 import clickledger.server.admin.NodeRoutes;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.auth.TokenRoutes;
@@ -116,6 +117,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new FindingRoutes(node, seals).routes());
         routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
+        routes.addAll(new FoundingRoutes(node).routes());
         routes.addAll(new ClockRoutes(node).routes());
         routes.addAll(new SetAsideRoutes(node).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());

@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
         Router router = replication.router();
         RaftHost host = replication.host();
         Retention retention = own(Retention.start(config, coldLabel, router, host));
-        own(SideDisks.start(config, transport, () -> directory.formatVersion() >= 2 ? retention.absence() : null));
+        own(SideDisks.start(config, transport, retention::absence));
         CertificateWatch.start(
                 Certificates.shownToClients(config),
                 () -> peers.clock().status().wallMs(),

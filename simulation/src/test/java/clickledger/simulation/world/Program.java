@@ -147,6 +147,11 @@ final class Program implements Machine {
     }
 
     @Override
+    public boolean foundsUnasked() {
+        return true;
+    }
+
+    @Override
     public RandomGenerator random() {
         return scheduler.random();
     }

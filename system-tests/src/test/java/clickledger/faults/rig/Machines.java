@@ -123,6 +123,10 @@ public final class Machines implements AutoCloseable {
         }
     }
 
+    void found() throws IOException {
+        cluster.awaitReady();
+    }
+
     /** A node that ends by itself fails the wait. */
     public void awaitReady(int... nodes) {
         for (int node : nodes) {

@@ -186,6 +186,7 @@ public final class Trial {
 
     private Result play(Scenario.Script script) throws Exception {
         machines.start(machines.all());
+        machines.found();
         machines.awaitReady(machines.all());
         for (int node : machines.all()) {
             clients.attach(endpoint(node));

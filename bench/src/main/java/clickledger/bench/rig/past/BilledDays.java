@@ -4,7 +4,6 @@ import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
@@ -113,8 +112,7 @@ final class BilledDays {
                 ByShard.inIdOrder(List.of(recount)),
                 ByShard.inIdOrder(List.of(hashed)),
                 List.of(),
-                previous,
-                FormatVersion.newest());
+                previous);
         control.apply(new ControlContext.Entry("periods", previous));
     }
 

@@ -60,6 +60,8 @@ class RolesTest {
             GET /v1/set-aside: operator
             POST /v1/set-aside/resend: operator
             POST /v1/set-aside/discard: operator
+            GET /v1/founding: operator
+            POST /v1/founding: operator
             GET /v1/health: operator
             GET /v1/upgrade: operator
             POST /v1/upgrade/finish: operator
