@@ -31,7 +31,7 @@
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=clickledger</nullaway>
     <!-- A module's test classes are spread over one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>
-    <test.heap>-Xmx3g</test.heap>
+    <test.jvm>-Xmx3g</test.jvm>
     <!-- A module's tests are of the unit suite unless it says otherwise. Each suite's profile skips the other two. -->
     <skipTests>${skip.unit}</skipTests>
     <skip.unit>false</skip.unit>
@@ -132,7 +132,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${test.jvm} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
@@ -158,6 +158,7 @@
         <skip.system>true</skip.system>
         <excludedGroups>slow</excludedGroups>
         <test.forks>2</test.forks>
+        <test.jvm>-Xmx3g -XX:TieredStopAtLevel=1</test.jvm>
       </properties>
     </profile>
     <profile>

@@ -12,7 +12,7 @@
   <properties>
     <!-- These run side by side within one JVM, which hands out their ports; see junit-platform.properties. -->
     <test.forks>1</test.forks>
-    <test.heap>-Xmx6g</test.heap>
+    <test.jvm>-Xmx6g</test.jvm>
     <skipTests>${skip.system}</skipTests>
   </properties>
 

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import clickledger.support.StartsFirst;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Backs up a cluster that has sealed one day and is taking the next day's clicks, destroys it, and restores it. */
+@StartsFirst
 class BackupAndRestoreTest {
     /** Clicks that the old cluster confirmed while its clock stood at a time. */
     private record Confirmed(Instant at, List<Map<String, Object>> clicks) {}

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import clickledger.support.StartsFirst;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 
 /** What the console says where ids are reused, clocks change, clicks age and answers stay away. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@StartsFirst
 class ConsoleTruthTest {
     private static final String OUT_OF_DATE = "These figures are out of date.";
     private static final String UNKNOWN = "The outcome is unknown";

@@ -3,10 +3,12 @@ package clickledger.raft.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Searches small cases whole. {@code -Draft.search="..."} searches another, as {@link Bounds#parse} reads it. */
+@Tag("slow")
 class RaftSearchTest {
     static List<String> cases() {
         String asked = System.getProperty("raft.search");

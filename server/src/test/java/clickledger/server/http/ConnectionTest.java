@@ -17,10 +17,12 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** HTTP/1.1 on the wire, and what a client can't make the server hold. */
+@Tag("slow")
 class ConnectionTest {
     private static final String TOKEN = "Authorization: Bearer " + FakeCluster.ADMIN + "\r\n";
     private static final String POST = "POST /v1/clicks HTTP/1.1\r\nHost: x\r\n" + TOKEN;
@@ -112,8 +114,8 @@ class ConnectionTest {
     void pipelinedWritesOverlapAreAnsweredInOrderAndAreSeenByTheReadAfterThem() throws IOException {
         start(PATIENT);
         CompletableFuture<Void> release = new CompletableFuture<>();
-        var slow = FakeCluster.SPEC.clickShardOf("a");
-        assertThat(FakeCluster.SPEC.clickShardOf("c")).isNotEqualTo(slow);
+        var slow = FakeCluster.SPEC.initialMap().clickShardOf("a");
+        assertThat(FakeCluster.SPEC.initialMap().clickShardOf("c")).isNotEqualTo(slow);
         cluster.on(
                 StoreAttempts.class,
                 (shard, rows) -> shard.equals(slow)

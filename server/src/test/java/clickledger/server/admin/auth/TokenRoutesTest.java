@@ -13,6 +13,7 @@ import clickledger.testkit.LoneControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** A token's life over HTTP, with the real table behind the routes and the cache. */
+@Tag("slow")
 class TokenRoutesTest {
     private final LoneControl control = new LoneControl(FakeCluster.SPEC);
     private final FakeCluster cluster = new FakeCluster();
