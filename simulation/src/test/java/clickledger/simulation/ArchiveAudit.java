@@ -30,7 +30,7 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
     /** The same, whatever the clients were told. */
     List<Truth> truths(long endMs) {
         List<Truth> truths = new ArrayList<>();
-        for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.CLICK)) {
+        for (ShardId shard : inspector.world().spec().initialMap().clickShards()) {
             List<ArchiveRows.Row> rows = rowsOf(shard, agreedManifest(shard, endMs));
             checkCounters(shard, rows.size());
             truths.add(Truth.of(inspector.world().spec().calendar(), rows));

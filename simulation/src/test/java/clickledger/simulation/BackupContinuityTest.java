@@ -220,7 +220,7 @@ class BackupContinuityTest {
     private void outgrowTheSnapshotsLogs(Schedule schedule) throws IOException {
         Snapshot snapshot = folder.read("000001");
         Inspector inspector = new Inspector(schedule.world());
-        for (ShardId shard : snapshot.spec().allShards()) {
+        for (ShardId shard : snapshot.spec().initialMap().allShards()) {
             long reached;
             do {
                 reached = inspector.ask(shard, new SaveCheckpoint()).index();

@@ -46,7 +46,7 @@ class BelievedLeaderTest {
     private static final Setup SETUP = Setup.small(16, false, 200);
     private static final long NOW_MS = SETUP.spec().createdAtMs();
     private static final ShardId CLICKS = ShardId.click(0);
-    private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
+    private static final ShardId LEDGER = SETUP.spec().initialMap().ledgerShardOf(1);
 
     private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
     private Schedule schedule;

@@ -32,7 +32,7 @@ class CalledOffDrainTest {
     }
 
     private void drainAndResume(long othersFreeBytes) {
-        for (ShardId shard : spec.shards(ShardId.Kind.CLICK)) {
+        for (ShardId shard : spec.initialMap().clickShards()) {
             for (int number = 0; number < 300; number++) {
                 inspector.ask(shard, new NumberList.Add(number, 1000));
             }

@@ -145,12 +145,12 @@ class FraudRulesTest {
         }
 
         void voidAndRetractWhileAShardRefuses() {
-            List<ShardId> shards = world.spec().shards(ShardId.Kind.CLICK);
+            List<ShardId> shards = world.spec().initialMap().clickShards();
             int clicks = 60;
             for (int i = 0; i < clicks; i++) {
                 Attempt click = new Attempt("c" + i, 1, 1, createdMs, 5, null);
                 inspector.ask(
-                        world.spec().clickShardOf(click.clickId()),
+                        world.spec().initialMap().clickShardOf(click.clickId()),
                         new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
             }
             RuleTerms terms =
@@ -208,7 +208,7 @@ class FraudRulesTest {
                 for (int i = 0; i < 3; i++) {
                     Attempt click = click();
                     send(
-                            world.spec().clickShardOf(click.clickId()),
+                            world.spec().initialMap().clickShardOf(click.clickId()),
                             new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
                 }
             }
@@ -247,7 +247,7 @@ class FraudRulesTest {
 
         private List<Truth> archived(long throughMs) {
             List<Truth> all = new ArrayList<>();
-            for (ShardId shard : world.spec().shards(ShardId.Kind.CLICK)) {
+            for (ShardId shard : world.spec().initialMap().clickShards()) {
                 Member holder = world.group(shard).members().getFirst();
                 List<ArchiveRows.Row> rows = inspector
                         .await(

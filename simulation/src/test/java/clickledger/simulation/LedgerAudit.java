@@ -69,7 +69,7 @@ final class LedgerAudit {
     }
 
     private void readLedger() {
-        for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) {
+        for (ShardId shard : inspector.world().spec().initialMap().ledgerShards()) {
             for (LedgerEntry entry : agreedEntries(inspector.world().group(shard))) {
                 ledger.computeIfAbsent(windowOf(entry), _ -> new ArrayList<>()).add(entry);
             }
@@ -82,7 +82,7 @@ final class LedgerAudit {
         for (Member member : group.members()) {
             List<LedgerEntry> own = new ArrayList<>();
             for (long advertiserId = 1; advertiserId <= Readers.ADVERTISERS; advertiserId++) {
-                if (inspector.world().spec().ledgerShardOf(advertiserId).equals(group.shard())) {
+                if (inspector.world().spec().initialMap().ledgerShardOf(advertiserId).equals(group.shard())) {
                     ReadEntries all = new ReadEntries(advertiserId, null, TimeRange.ALL, null, Readers.EVERYTHING);
                     own.addAll(inspector.askAsLeader(member, all).entries());
                 }

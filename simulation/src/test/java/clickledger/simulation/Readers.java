@@ -66,7 +66,7 @@ final class Readers {
             case 0 -> readPeriods();
             case 1 ->
                 read(
-                        world.spec().ledgerShardOf(advertiserId),
+                        world.spec().initialMap().ledgerShardOf(advertiserId),
                         new ReadEntries(advertiserId, null, TimeRange.ALL, null, EVERYTHING),
                         answer -> entries.addAll(answer.entries()));
             default -> readCounts(advertiserId, 1 + scheduler.random().nextInt(ADS));
@@ -74,7 +74,7 @@ final class Readers {
     }
 
     void readCounts(long advertiserId, long adId) {
-        ShardId shard = world.spec().ledgerShardOf(advertiserId);
+        ShardId shard = world.spec().initialMap().ledgerShardOf(advertiserId);
         List<Long> ad = List.of(advertiserId, adId);
         long watermarkBefore = watermarks.getOrDefault(shard, Long.MIN_VALUE);
         long revisionsBefore = revisions.getOrDefault(ad, 0L);

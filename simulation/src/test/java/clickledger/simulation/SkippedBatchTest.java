@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A ledger follower reads one batch with a wrong time. It skips that batch, and so every later one of its source. */
 class SkippedBatchTest {
     private static final Setup SETUP = Setup.small(16, false, 200);
-    private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
+    private static final ShardId LEDGER = SETUP.spec().initialMap().ledgerShardOf(1);
     private static final long HOUR_MS = 3_600_000;
     private static final long SPOILT_MS = SETUP.spec().createdAtMs() + 2 * HOUR_MS;
 

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 /** A ledger leader makes a wrong value, while its followers serve and some of their work waits. */
 class UnconfirmedValueTest {
     private static final Setup SETUP = Setup.small(16, false, 200);
-    private static final ShardId LEDGER = SETUP.spec().ledgerShardOf(1);
+    private static final ShardId LEDGER = SETUP.spec().initialMap().ledgerShardOf(1);
 
     private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
     private final Set<Integer> lagging = new HashSet<>();

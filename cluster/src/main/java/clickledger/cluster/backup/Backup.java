@@ -82,7 +82,7 @@ public final class Backup {
 
     /** After the snapshot, so that it delays none. */
     private void scrub(Snapshot snapshot, boolean readsShare) {
-        source.forEach(spec.allShards(), shard -> {
+        source.forEach(spec.initialMap().allShards(), shard -> {
             ShardBackup backup = Objects.requireNonNull(shards.get(shard));
             long before = backup.copiedFiles();
             try {

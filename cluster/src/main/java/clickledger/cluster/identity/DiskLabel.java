@@ -74,7 +74,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         Optional<DiskLabel> found = read(data);
         found.ifPresent(label -> label.check(config, data));
         if (!data.exists(FILE)) {
-            for (ShardId shard : config.spec().allShards()) {
+            for (ShardId shard : config.spec().initialMap().allShards()) {
                 refuseForeignFiles(data, shard);
             }
         }
@@ -95,7 +95,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
             refuseOthers(config, data);
         }
         // Before the label, which would vouch for what an earlier restore has left.
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             data.delete(shard + "/checkpoint");
         }
         new DiskLabel(config.spec().clusterId(), config.nodeId(), diskId, true).write(data);
@@ -103,7 +103,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
 
     /** Whether {@link #assignForRestore} would delete checkpoints of an earlier restore. */
     public static boolean holdsRestore(NodeConfig config, Disk data, long diskId) throws IOException {
-        return config.spec().allShards().stream().anyMatch(shard -> data.exists(shard + "/checkpoint"))
+        return config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/checkpoint"))
                 && (awaitsFounding(data, diskId) || !isUsed(config, data));
     }
 
@@ -135,7 +135,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     }
 
     private static boolean isUsed(NodeConfig config, Disk data) {
-        return data.exists(FILE) || config.spec().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
+        return data.exists(FILE) || config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
     }
 
     /** A backup and an export have folders of the same names, in which a node would delete. */

@@ -60,7 +60,7 @@ public record Roster(
                 definition.founders().stream()
                         .map(member -> new Seat(member, Duty.ACTIVE))
                         .toList(),
-                definition.spec().allShards().stream()
+                definition.spec().initialMap().allShards().stream()
                         .map(shard -> new Target(shard, placement.nodes(shard)))
                         .toList(),
                 definition.formatVersion(),

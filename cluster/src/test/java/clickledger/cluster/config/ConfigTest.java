@@ -78,7 +78,7 @@ class ConfigTest {
         ClusterDefinition cluster = ClusterDefinition.create(
                 new Settings(Map.of("replicas", "" + replicas), Setting.OF_CLUSTER), members, null, new byte[0], true);
         Placement placement = cluster.placement();
-        List<List<Integer>> groups = cluster.spec().shards(ShardId.Kind.CLICK).stream()
+        List<List<Integer>> groups = cluster.spec().initialMap().clickShards().stream()
                 .map(placement::nodes)
                 .toList();
         assertThat(groups.stream().map(List::getFirst)).doesNotHaveDuplicates();

@@ -102,7 +102,7 @@ class MinorityTest {
     private static void assertSurvives(int nodes) {
         ClusterDefinition cluster = define("abcdefghij".substring(0, nodes));
         int minority = (nodes - 1) / 2;
-        for (ShardId shard : cluster.spec().allShards()) {
+        for (ShardId shard : cluster.spec().initialMap().allShards()) {
             assertThat(cluster.placement().nodes(shard))
                     .withFailMessage("a minority of the nodes stops %s", shard)
                     .hasSizeGreaterThan(2 * minority);

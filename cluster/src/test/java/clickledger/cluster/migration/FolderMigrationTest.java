@@ -46,7 +46,7 @@ class FolderMigrationTest {
     @ValueSource(strings = {"joint", "tails"})
     void eachReplicaKeepsItsIncarnationVoteAndEntriesAndItsPeersVouchForIt(String fixture) throws IOException {
         load(fixture, 1, 2);
-        List<ShardId> shards = rig.a.settings().spec().allShards();
+        List<ShardId> shards = rig.a.settings().spec().initialMap().allShards();
         for (Node node : List.of(rig.a, rig.b)) {
             SimulatedDisk old = node.data.copy();
             ByteBuffer oldMarks = ByteBuffer.wrap(node.config.peek("progress.marks"));

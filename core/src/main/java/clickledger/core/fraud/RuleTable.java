@@ -311,7 +311,7 @@ public final class RuleTable implements Concern {
         rules.add(Stored.created(
                 entry.key(),
                 rule,
-                control.replica().spec().initialMap().clickShards().size()));
+                control.replica().shardMap().clickShards().size()));
         runIfUnfinished(rules.getLast());
         return rule;
     }
@@ -342,7 +342,7 @@ public final class RuleTable implements Concern {
             runner.stop();
         }
         List<Long> starts = Collections.nCopies(
-                control.replica().spec().initialMap().clickShards().size(), 0L);
+                control.replica().shardMap().clickShards().size(), 0L);
         return replace(
                 rule.retracted() == null ? rule : rule.with(rule.outcome().in(State.RETRACTING, null)),
                 stored.work().next().withVoidsFrom(starts));

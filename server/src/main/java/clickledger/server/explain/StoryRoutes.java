@@ -209,7 +209,7 @@ public final class StoryRoutes {
                                 "the verdicts of a click over 62 days old can't be listed until the upgrade is finished");
                     }
                     return asked.ask(
-                            node.spec().clickShardOf(clickId),
+                            node.shardMap().clickShardOf(clickId),
                             new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)));
                 })
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
@@ -218,7 +218,7 @@ public final class StoryRoutes {
     private CompletableFuture<Story> story(Call call) {
         String clickId = clickId(call);
         return node.forCall(call)
-                .ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
+                .ask(node.shardMap().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
                 .thenApplyAsync(story -> Story.of(clickId, story), RenderPool.EXECUTOR);
     }
 }

@@ -290,7 +290,7 @@ public final class RuleRoutes {
         }
         Search.ReadWithdrawals read = new Search.ReadWithdrawals(salts);
         return Futures.each(
-                        node.spec().shards(ShardId.Kind.CLICK),
+                        node.shardMap().clickShards(),
                         shard -> node.shards().callLeader(shard, read, WITHDRAWALS_TIMEOUT_MS))
                 .thenApply(shards -> shards.stream()
                         .flatMap(shard -> shard.rules().stream())

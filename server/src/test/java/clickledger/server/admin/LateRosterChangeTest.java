@@ -149,7 +149,7 @@ class LateRosterChangeTest {
                         .mapToObj(id -> new Member(id, "host" + id + ":1", "https://host" + id, "zone-" + id))
                         .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
                         .toList(),
-                FakeCluster.SPEC.allShards().stream()
+                FakeCluster.SPEC.initialMap().allShards().stream()
                         .map(shard -> new Roster.Target(shard, List.of(1, 2, 3)))
                         .toList(),
                 FormatVersion.newest(),

@@ -40,7 +40,7 @@ class NodeRoutesTest {
                 cluster.nodes.stream()
                         .map(view -> new Roster.Seat(view.member(), Roster.Duty.ACTIVE))
                         .toList(),
-                FakeCluster.SPEC.allShards().stream()
+                FakeCluster.SPEC.initialMap().allShards().stream()
                         .map(shard -> new Roster.Target(shard, List.of(1, 2, 3)))
                         .toList(),
                 1,

@@ -111,7 +111,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     public static Peers.NodeView node(int id, Peers.State state, boolean leading) {
-        List<ReplicaReport> replicas = SPEC.allShards().stream()
+        List<ReplicaReport> replicas = SPEC.initialMap().allShards().stream()
                 .filter(_ -> state != Peers.State.DOWN)
                 .map(shard -> new ReplicaReport(shard, state == Peers.State.READY, leading, 1, 7, List.of(1, 2, 3)))
                 .toList();
@@ -164,7 +164,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     private static void requireRoute(ShardId shard, String clickId) {
-        if (!SPEC.clickShardOf(clickId).equals(shard)) {
+        if (!SPEC.initialMap().clickShardOf(clickId).equals(shard)) {
             throw new AssertionError(clickId + " was sent to " + shard);
         }
     }

@@ -208,7 +208,7 @@ class ReadsTest {
         Answer answer = get("/v1/advertisers/{advertiser}/ledger", "/v1/advertisers/17/ledger");
         assertThat(answer.status()).isEqualTo(503);
         assertThat(answer.header("Retry-After")).isEqualTo("1");
-        assertThat(answer.detail()).contains(FakeCluster.SPEC.ledgerShardOf(17).toString());
+        assertThat(answer.detail()).contains(FakeCluster.SPEC.initialMap().ledgerShardOf(17).toString());
     }
 
     @Test
@@ -277,7 +277,7 @@ class ReadsTest {
         JsonNode invoice = get(route, "/v1/periods/2027-01-05/invoices/17").json();
 
         assertThat(invoice.get("number").intValue())
-                .isEqualTo(100 + FakeCluster.SPEC.ledgerShardOf(17).index());
+                .isEqualTo(100 + FakeCluster.SPEC.initialMap().ledgerShardOf(17).index());
         assertThat(invoice.get("amount_due").bigIntegerValue()).isEqualTo(HUGE.negate());
         assertThat(invoice.at("/lines/0/service_period").stringValue()).isEqualTo("2027-01-04");
         assertThat(get(route, "/v1/periods/2027-01-06/invoices/17").status()).isEqualTo(409);

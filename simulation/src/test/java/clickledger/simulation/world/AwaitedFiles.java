@@ -114,7 +114,7 @@ public final class AwaitedFiles {
         if (origin != null) {
             return excuses(new Member(node, origin), named);
         }
-        List<Member> replicas = world.spec().allShards().stream()
+        List<Member> replicas = world.spec().initialMap().allShards().stream()
                 .map(shard -> new Member(node, shard))
                 .toList();
         return replicas.stream().anyMatch(replica -> excuses(replica, named))
