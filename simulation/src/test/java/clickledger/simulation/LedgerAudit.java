@@ -82,7 +82,12 @@ final class LedgerAudit {
         for (Member member : group.members()) {
             List<LedgerEntry> own = new ArrayList<>();
             for (long advertiserId = 1; advertiserId <= Readers.ADVERTISERS; advertiserId++) {
-                if (inspector.world().spec().initialMap().ledgerShardOf(advertiserId).equals(group.shard())) {
+                if (inspector
+                        .world()
+                        .spec()
+                        .initialMap()
+                        .ledgerShardOf(advertiserId)
+                        .equals(group.shard())) {
                     ReadEntries all = new ReadEntries(advertiserId, null, TimeRange.ALL, null, Readers.EVERYTHING);
                     own.addAll(inspector.askAsLeader(member, all).entries());
                 }

@@ -149,6 +149,8 @@ final class Writers {
     private <T> Map<ShardId, List<T>> byShard(List<T> items, Function<T, String> clickId) {
         return items.stream()
                 .collect(groupingBy(
-                        item -> world.spec().initialMap().clickShardOf(clickId.apply(item)), LinkedHashMap::new, toList()));
+                        item -> world.spec().initialMap().clickShardOf(clickId.apply(item)),
+                        LinkedHashMap::new,
+                        toList()));
     }
 }

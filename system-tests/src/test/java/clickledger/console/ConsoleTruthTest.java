@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
+import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import clickledger.support.StartsFirst;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;

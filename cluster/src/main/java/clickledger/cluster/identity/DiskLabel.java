@@ -135,7 +135,8 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     }
 
     private static boolean isUsed(NodeConfig config, Disk data) {
-        return data.exists(FILE) || config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
+        return data.exists(FILE)
+                || config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
     }
 
     /** A backup and an export have folders of the same names, in which a node would delete. */

@@ -31,7 +31,8 @@ public final class BackupAudit {
         for (String name : folder.snapshots()) {
             needed.add(name + ".snapshot");
             Snapshot snapshot = folder.read(name);
-            snapshot.spec().initialMap()
+            snapshot.spec()
+                    .initialMap()
                     .allShards()
                     .forEach(shard -> need(shard, snapshot.of(shard).files()));
         }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

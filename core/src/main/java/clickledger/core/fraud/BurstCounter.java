@@ -3,6 +3,7 @@ package clickledger.core.fraud;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.explain.Search.Burst;
 import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Refusal;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -33,7 +34,8 @@ final class BurstCounter {
     private static final int BURST_BYTES = 88;
 
     /** One call of {@link #offenders}, with its answer so far. */
-    private record Question(ClickFilter filter, List<Long> from, List<Long> end, Map<BurstKey, Boolean> offenders) {
+    private record Question(
+            ClickFilter filter, ByShard<Long> from, ByShard<Long> end, Map<BurstKey, Boolean> offenders) {
         Question within(Slice slice) {
             return new Question(slice.narrow(filter), from, end, offenders);
         }
@@ -79,7 +81,7 @@ final class BurstCounter {
     /** The bursts of crowded buckets in the part that is being counted. */
     private Object2LongMap<BurstKey> freshClicks = new Object2LongOpenHashMap<>();
 
-    private List<Long> counted;
+    private ByShard<Long> counted;
 
     BurstCounter(ClickLogs logs, int limit, BurstRoom.Seat seat) {
         this.logs = logs;
@@ -93,8 +95,8 @@ final class BurstCounter {
      * Counts on to {@code end}, and gives the bursts over the limit that have clicks after {@code from}: each with
      * whether it has clicks before {@code from} that were within the limit there. The filter may only narrow.
      */
-    CompletableFuture<Map<BurstKey, Boolean>> offenders(ClickFilter filter, List<Long> from, List<Long> end) {
-        List<Long> before = counted;
+    CompletableFuture<Map<BurstKey, Boolean>> offenders(ClickFilter filter, ByShard<Long> from, ByShard<Long> end) {
+        ByShard<Long> before = counted;
         counted = end;
         Question question = new Question(filter, from, end, new Object2BooleanOpenHashMap<>());
         return onOverflow(count(question, before, 0, Burst.BUCKETS), () -> countInSlices(question))
@@ -123,10 +125,10 @@ final class BurstCounter {
     }
 
     /** The buckets must have the clicks up to {@code before}. An {@link Overflow} comes before any burst is judged. */
-    private CompletableFuture<Void> count(Question question, List<Long> before, int fromBucket, int toBucket) {
+    private CompletableFuture<Void> count(Question question, ByShard<Long> before, int fromBucket, int toBucket) {
         ClickFilter filter = question.filter();
-        List<Long> from = question.from();
-        List<Long> end = question.end();
+        ByShard<Long> from = question.from();
+        ByShard<Long> end = question.end();
         IntSet crowded = new IntOpenHashSet();
         return logs.buckets(filter, before, from, bucketClicks::add)
                 .thenCompose(_ -> logs.buckets(filter, from, end, bucket -> {
@@ -181,7 +183,7 @@ final class BurstCounter {
         requireRoomForFresh(freshClicks.size());
     }
 
-    private CompletableFuture<?> countEarlier(ClickFilter filter, List<Long> end) {
+    private CompletableFuture<?> countEarlier(ClickFilter filter, ByShard<Long> end) {
         Object2LongMap<BurstKey> earlier = new Object2LongOpenHashMap<>(freshClicks.size());
         freshClicks.keySet().stream()
                 .filter(burst -> !exactClicks.containsKey(burst))

@@ -5,6 +5,7 @@ import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.mending.AfterCheck;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Futures;
@@ -13,16 +14,13 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,56 +58,52 @@ record ClickLogs(
         return new ClickLogs(context, turns, caller, requireWanted, period);
     }
 
-    <R> CompletableFuture<List<R>> each(IntFunction<CompletableFuture<R>> step) {
-        return Futures.each(context.shardMap().clickShards(), shard -> step.apply(shard.index()));
+    <R> CompletableFuture<ByShard<R>> each(Function<ShardId, CompletableFuture<R>> step) {
+        return Futures.each(context.shardMap().clickShards(), step).thenApply(ByShard::inIdOrder);
     }
 
-    <R> CompletableFuture<R> ask(int shard, Request<R> request) {
+    <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
         requireWanted.run();
         return context.shards()
                 .callLeader(
-                        ShardId.click(shard),
-                        checkedPeriod == null ? request : new AfterCheck<>(checkedPeriod, request),
-                        TIMEOUT_MS)
+                        shard, checkedPeriod == null ? request : new AfterCheck<>(checkedPeriod, request), TIMEOUT_MS)
                 .exceptionally(failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());
+                    throw new Refusal(refusal.code(), shard + ": " + refusal.getMessage());
                 });
     }
 
     /** Asks, in its turn, for something that reads rows. */
-    <R> CompletableFuture<R> search(int shard, Request<R> request) {
+    <R> CompletableFuture<R> search(ShardId shard, Request<R> request) {
         return turns.run(caller, () -> ask(shard, request));
     }
 
-    CompletableFuture<List<Search.End>> ends() {
+    CompletableFuture<ByShard<Search.End>> ends() {
         return each(shard -> ask(shard, new Search.ReadEnd()));
     }
 
     /** The pass that follows one, up to these positions. Empty if a shard has lost rows that the earlier has passed. */
-    CompletableFuture<Optional<Pass>> passAfter(Pass last, List<Long> end, long endMs) {
-        Function<List<Long>, Pass> next = marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
+    CompletableFuture<Optional<Pass>> passAfter(Pass last, ByShard<Long> end, long endMs) {
+        Function<ByShard<Long>, Pass> next = marks -> new Pass(last.end(), last.end(), end, last.endMs(), endMs, marks);
         // One question for both, so that they are of one history.
         return each(shard -> ask(shard, new Search.ReadMarks(List.of(last.end().get(shard), end.get(shard)))))
-                .thenApply(found -> IntStream.range(0, found.size())
+                .thenApply(found -> found.shards(ShardId.Kind.CLICK).stream()
                                 .allMatch(shard -> last.endsAt(
                                         shard, found.get(shard).marks().getFirst()))
-                        ? Optional.of(next.apply(found.stream()
-                                .map(both -> both.marks().getLast())
-                                .toList()))
+                        ? Optional.of(next.apply(found.map(both -> both.marks().getLast())))
                         : Optional.empty());
     }
 
-    static List<Long> positions(List<Search.End> ends) {
-        return ends.stream().map(Search.End::position).toList();
+    static ByShard<Long> positions(ByShard<Search.End> ends) {
+        return ends.map(Search.End::position);
     }
 
-    List<Long> starts() {
-        return Collections.nCopies(context.shardMap().clickShards().size(), 0L);
+    ByShard<Long> starts() {
+        return Pass.starts(context.shardMap());
     }
 
     /** Gives the bucket of each click between two positions of each shard. */
-    CompletableFuture<?> buckets(ClickFilter filter, List<Long> from, List<Long> end, IntConsumer into) {
+    CompletableFuture<?> buckets(ClickFilter filter, ByShard<Long> from, ByShard<Long> end, IntConsumer into) {
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
@@ -122,13 +116,17 @@ record ClickLogs(
 
     /** Gives partial sums as {@link Search.SumClicks} does, of void clicks too. A key may come many times. */
     CompletableFuture<?> sum(
-            ClickFilter filter, int @Nullable [] buckets, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
+            ClickFilter filter,
+            int @Nullable [] buckets,
+            ByShard<Long> from,
+            ByShard<Long> end,
+            Consumer<ClickSum> into) {
         return sum(filter, buckets, false, from, end, into);
     }
 
     /** The same from the start of the logs, with the clicks that are void now counted apart. */
     CompletableFuture<?> sumWithVoidApart(
-            ClickFilter filter, int @Nullable [] buckets, List<Long> end, Consumer<ClickSum> into) {
+            ClickFilter filter, int @Nullable [] buckets, ByShard<Long> end, Consumer<ClickSum> into) {
         return sum(filter, buckets, true, starts(), end, into);
     }
 
@@ -136,8 +134,8 @@ record ClickLogs(
             ClickFilter filter,
             int @Nullable [] buckets,
             boolean voidApart,
-            List<Long> from,
-            List<Long> end,
+            ByShard<Long> from,
+            ByShard<Long> end,
             Consumer<ClickSum> into) {
         if (buckets != null && buckets.length == 0) {
             return CompletableFuture.completedFuture(Done.DONE);
@@ -153,7 +151,7 @@ record ClickLogs(
     }
 
     /** Gives one author's verdicts between two positions of a shard. */
-    CompletableFuture<?> verdicts(int shard, String author, long from, long end, Consumer<VerdictRow> into) {
+    CompletableFuture<?> verdicts(ShardId shard, String author, long from, long end, Consumer<VerdictRow> into) {
         return walk(
                 from,
                 end,

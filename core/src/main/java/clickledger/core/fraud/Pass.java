@@ -2,12 +2,13 @@ package clickledger.core.fraud;
 
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.io.Since;
-import java.util.Collections;
-import java.util.List;
+import clickledger.core.model.ByShard;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.ShardId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One sweep of a rule over what the click shards stored since its last. Each list has a log position for each shard.
+ * One sweep of a rule over what the click shards stored since its last, as positions in their logs.
  *
  * @param from all before it was judged by earlier passes
  * @param at where the sweep stands. It starts before {@code from} if a burst has only now passed the limit
@@ -16,15 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param endMarks by which a shard shows that it still has the history that {@code end} counts in
  */
 record Pass(
-        List<Long> from,
-        List<Long> at,
-        List<Long> end,
+        ByShard<Long> from,
+        ByShard<Long> at,
+        ByShard<Long> end,
         long fromMs,
         long endMs,
-        @Since(2) @Nullable List<Long> endMarks) {
+        @Since(2) @Nullable ByShard<Long> endMarks) {
+    static ByShard<Long> starts(ShardMap map) {
+        return ByShard.of(map.clickShards(), _ -> 0L);
+    }
+
     /** As if a pass had just ended at the start of the logs. */
-    static Pass beforeFirst(int shards) {
-        List<Long> start = Collections.nCopies(shards, 0L);
+    static Pass beforeFirst(ShardMap map) {
+        ByShard<Long> start = starts(map);
         return new Pass(start, start, start, 0, 0, null);
     }
 
@@ -33,12 +38,12 @@ record Pass(
     }
 
     /** Whether a shard that has this mark at the pass's end has the rows that were passed, as far as can be told. */
-    boolean endsAt(int shard, long mark) {
+    boolean endsAt(ShardId shard, long mark) {
         return mark != RowSearch.BEYOND_END
                 && (endMarks == null || mark == RowSearch.NO_MARK || RowSearch.agree(mark, endMarks.get(shard)));
     }
 
-    Pass movedTo(List<Long> positions) {
+    Pass movedTo(ByShard<Long> positions) {
         return new Pass(from, positions, end, fromMs, endMs, endMarks);
     }
 }

@@ -3,6 +3,7 @@ package clickledger.core.fraud;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.fraud.RuleRequests.PeriodShare;
 import clickledger.core.fraud.RuleRequests.Touched;
+import clickledger.core.model.ByShard;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -51,7 +52,7 @@ final class Previews {
         });
     }
 
-    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, BurstRoom.Seat seat, List<Long> end) {
+    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, BurstRoom.Seat seat, ByShard<Long> end) {
         SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null

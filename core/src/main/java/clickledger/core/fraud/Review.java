@@ -11,10 +11,11 @@ import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +37,9 @@ final class Review {
     }
 
     /** What one step found on each shard. */
-    record Found(List<Part<Attempt>> wanted, List<Part<VerdictRow>> surplusVoids) {
-        List<List<Attempt>> clicks() {
-            return wanted.stream().map(Part::rows).toList();
+    record Found(ByShard<Part<Attempt>> wanted, ByShard<Part<VerdictRow>> surplusVoids) {
+        ByShard<List<Attempt>> clicks() {
+            return wanted.map(Part::rows);
         }
     }
 
@@ -49,10 +50,10 @@ final class Review {
     private final ClickLogs logs;
     private final Rule rule;
     private final Asked asked;
-    private final List<Long> clicksAt;
-    private final List<Long> clicksEnd;
-    private final List<Long> voidsAt;
-    private final List<Long> voidsEnd;
+    private ByShard<Long> clicksAt;
+    private final ByShard<Long> clicksEnd;
+    private ByShard<Long> voidsAt;
+    private final ByShard<Long> voidsEnd;
     private final ClickFilter filter;
 
     /** A retraction is for good. So it waits until its minute can gain no click, and all of those are checked. */
@@ -65,17 +66,16 @@ final class Review {
     private long clicks;
     private BigInteger costMicros = BigInteger.ZERO;
 
-    private Review(ClickLogs logs, RuleTable.Stored stored, Asked asked, List<Search.End> ends) {
+    private Review(ClickLogs logs, RuleTable.Stored stored, Asked asked, ByShard<Search.End> ends) {
         this.logs = logs;
         this.asked = asked;
         rule = stored.rule();
         settledBeforeMs = ClickRules.windowStartMs(
                 logs.context().spec().calendar().cutMs(asked.period()) - ClickRules.MAX_AGE_MS);
-        clicksAt = new ArrayList<>(logs.starts());
+        clicksAt = logs.starts();
         clicksEnd = stored.work().pass().end();
         voidsEnd = ClickLogs.positions(ends);
-        voidsAt = new ArrayList<>(
-                stored.work().voidsFrom().isEmpty() ? voidsEnd : stored.work().voidsFrom());
+        voidsAt = stored.work().voidsFrom().isEmpty() ? voidsEnd : stored.work().voidsFrom();
         filter = rule.terms()
                 .filter()
                 .within(ClickRules.windowStartMs(latestMs(ends) - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
@@ -119,25 +119,24 @@ final class Review {
 
     /** Moves past a step whose voids and retractions are stored or logged. */
     void pass(Found found) {
-        for (int shard = 0; shard < clicksAt.size(); shard++) {
-            List<Attempt> wanted = found.wanted().get(shard).rows();
+        for (List<Attempt> wanted : found.clicks().values()) {
             clicks += wanted.size();
             costMicros = costMicros.add(BigInteger.valueOf(
                     wanted.stream().mapToLong(Attempt::costMicros).sum()));
-            clicksAt.set(shard, found.wanted().get(shard).nextPosition());
-            voidsAt.set(shard, found.surplusVoids().get(shard).nextPosition());
         }
+        clicksAt = found.wanted().map(Part::nextPosition);
+        voidsAt = found.surplusVoids().map(Part::nextPosition);
     }
 
     /** The clock may leap during a review. The voids of clicks that have left the index would then look surplus. */
-    private void requireClicksKept(List<Search.End> ends) {
+    private void requireClicksKept(ByShard<Search.End> ends) {
         if (latestMs(ends) - IdIndex.HISTORY_MS > filter.fromEventMs() - ClickRules.MAX_AHEAD_MS) {
             throw new Refusal(Refusal.Code.CONFLICT, "its oldest clicks have expired, so its review starts again");
         }
     }
 
-    private static long latestMs(List<Search.End> ends) {
-        return ends.stream().mapToLong(Search.End::stampMs).max().orElseThrow();
+    private static long latestMs(ByShard<Search.End> ends) {
+        return ends.values().stream().mapToLong(Search.End::stampMs).max().orElseThrow();
     }
 
     private CompletableFuture<Review> findOffenders(BurstRoom.Seat seat) {
@@ -158,7 +157,7 @@ final class Review {
                         });
     }
 
-    private CompletableFuture<Part<Attempt>> wantedClicks(int shard) {
+    private CompletableFuture<Part<Attempt>> wantedClicks(ShardId shard) {
         long end = clicksEnd.get(shard);
         if (clicksAt.get(shard) == end) {
             return completedFuture(new Part<>(List.of(), end));
@@ -172,7 +171,7 @@ final class Review {
                         found.nextPosition()));
     }
 
-    private CompletableFuture<Part<VerdictRow>> surplusVoids(int shard) {
+    private CompletableFuture<Part<VerdictRow>> surplusVoids(ShardId shard) {
         long end = voidsEnd.get(shard);
         if (voidsAt.get(shard) == end) {
             return completedFuture(new Part<>(List.of(), end));
@@ -205,6 +204,6 @@ final class Review {
     }
 
     private int rowsAShard() {
-        return ROWS_A_STEP / Math.max(2, clicksEnd.size());
+        return ROWS_A_STEP / Math.max(2, clicksEnd.values().size());
     }
 }

@@ -28,10 +28,7 @@ public final class RuleRewind {
         for (Stored now : latest.rules()) {
             Stored then = rewound.size() < before.size()
                     ? before.get(rewound.size())
-                    : Stored.created(
-                            now.key(),
-                            now.rule(),
-                            spec.initialMap().clickShards().size());
+                    : Stored.created(now.key(), now.rule(), spec.initialMap());
             rewound.add(rewind(now, then, spec.calendar()));
         }
         return Wire.encode(new Saved(rewound, latest.answers()));

@@ -11,19 +11,22 @@ import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleTable.Stepped;
 import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,17 +61,17 @@ final class RuleRunner {
     private @Nullable String problem;
 
     /** The logged voids that were last sent, and the shards that have stored theirs. */
-    private List<List<ClickKey>> sentOutbox = List.of();
+    private ByShard<List<ClickKey>> sentOutbox = ByShard.none();
 
-    private final BitSet storedOn = new BitSet();
+    private final Set<ShardId> storedOn = new HashSet<>();
 
     /** Whether one of those voids is not known to have found its click. */
     private boolean inDoubt;
 
     /** While retracting, for each shard: the position before which all voids are withdrawn, and that past the last. */
-    private List<Long> withdrawnTo = List.of();
+    private ByShard<Long> withdrawnTo = ByShard.none();
 
-    private List<Long> voidsEnd = List.of();
+    private ByShard<Long> voidsEnd = ByShard.none();
     private long loggedAtMs;
 
     private RuleRunner(ReplicaContext context, RuleTable table, long id, BurstRoom room, FairQueue turns) {
@@ -126,7 +129,7 @@ final class RuleRunner {
 
     /** Gives how long to pause before the next. */
     private CompletableFuture<Long> step(Stored stored) {
-        List<List<Long>> costs = stored.work().outboxCosts();
+        ByShard<List<Long>> costs = stored.work().outboxCosts();
         if (inDoubt && costs != null) {
             return new LateVoids(logs, stored.rule(), stored.work(), costs)
                     .costs()
@@ -149,22 +152,23 @@ final class RuleRunner {
 
     private CompletableFuture<?> sendOutbox(Stored stored) {
         Rule rule = stored.rule();
-        List<List<ClickKey>> outbox = stored.work().outbox();
+        ByShard<List<ClickKey>> outbox = stored.work().outbox();
         if (!outbox.equals(sentOutbox)) {
             sentOutbox = outbox;
             storedOn.clear();
             inDoubt = false;
         }
-        return logs.each(shard -> outbox.isEmpty() || storedOn.get(shard)
-                ? completedFuture(null)
+        return logs.each(shard -> outbox.isEmpty() || storedOn.contains(shard)
+                ? completedFuture(Done.DONE)
                 : store(
                                 shard,
                                 outbox.get(shard).stream()
                                         .map(click -> voidOf(rule, click))
                                         .toList())
-                        .thenAccept(allAccepted -> {
+                        .thenApply(allAccepted -> {
                             inDoubt |= !allAccepted;
-                            storedOn.set(shard);
+                            storedOn.add(shard);
+                            return Done.DONE;
                         }));
     }
 
@@ -182,7 +186,7 @@ final class RuleRunner {
                 lateCosts.stream().map(BigInteger::valueOf).reduce(before.voidedCostMicros(), BigInteger::subtract),
                 before.checkedThroughMs(),
                 null);
-        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), List.of())))
+        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), ByShard.none())))
                 .thenApply(_ -> 0L);
     }
 
@@ -222,12 +226,12 @@ final class RuleRunner {
         sweep = null;
         checkedThroughMs = null;
         seat.leave();
-        Work work = stored.work().next(Pass.beforeFirst(logs.starts().size()), logs.starts(), List.of());
+        Work work = stored.work().next(Pass.beforeFirst(logs.context().shardMap()), logs.starts(), ByShard.none());
         return table.propose(new Stepped(id, Outcome.NEW, work)).thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Long> record(Stored stored, Pass pass, List<List<Attempt>> clicks) {
-        List<Attempt> all = clicks.stream().flatMap(List::stream).toList();
+    private CompletableFuture<Long> record(Stored stored, Pass pass, ByShard<List<Attempt>> clicks) {
+        List<Attempt> all = clicks.values().stream().flatMap(List::stream).toList();
         Outcome before = describe(stored.rule()).outcome();
         // A pass counts as checked only in the step after its last find, when its voids are stored.
         boolean checked = pass.isComplete() && all.isEmpty();
@@ -253,19 +257,16 @@ final class RuleRunner {
             return completedFuture(pauseMs);
         }
         loggedAtMs = loop.elapsedMs();
-        List<List<Long>> costs =
-                all.isEmpty() ? null : clicks.stream().map(RuleRunner::costs).toList();
+        ByShard<List<Long>> costs = all.isEmpty() ? null : clicks.map(RuleRunner::costs);
         return table.propose(new Stepped(id, outcome, toVoid(clicks, work, pass).withOutboxCosts(costs)))
                 .thenApply(_ -> pauseMs);
     }
 
-    private static Work toVoid(List<List<Attempt>> clicks, Work work, Pass pass) {
-        return clicks.stream().allMatch(List::isEmpty)
-                ? work.next(pass, work.voidsFrom(), List.of())
+    private static Work toVoid(ByShard<List<Attempt>> clicks, Work work, Pass pass) {
+        return clicks.values().stream().allMatch(List::isEmpty)
+                ? work.next(pass, work.voidsFrom(), ByShard.none())
                 : work.next(
-                        pass,
-                        work.voidsFrom().isEmpty() ? pass.end() : work.voidsFrom(),
-                        clicks.stream().map(RuleRunner::keys).toList());
+                        pass, work.voidsFrom().isEmpty() ? pass.end() : work.voidsFrom(), clicks.map(RuleRunner::keys));
     }
 
     /** While a shard has yet to check the period, a rule that watches goes on watching. */
@@ -299,7 +300,7 @@ final class RuleRunner {
         Outcome outcome =
                 describe(stored.rule()).outcome().in(stored.rule().outcome().state(), null);
         if (running.isComplete()) {
-            Work done = toVoid(List.of(), work, work.pass())
+            Work done = toVoid(ByShard.none(), work, work.pass())
                     .withReviewed(running.asked().times());
             return table.propose(new Stepped(id, running.counted(outcome), done))
                     .thenApply(_ -> {
@@ -324,7 +325,7 @@ final class RuleRunner {
             return logs.ends()
                     .thenApply(ClickLogs::positions)
                     .thenCompose(ends -> logs.passAfter(work.pass(), ends, 0).thenApply(next -> {
-                        withdrawnTo = new ArrayList<>(next.isPresent() ? work.voidsFrom() : logs.starts());
+                        withdrawnTo = next.isPresent() ? work.voidsFrom() : logs.starts();
                         voidsEnd = ends;
                         return 0L;
                     }));
@@ -332,20 +333,25 @@ final class RuleRunner {
         if (withdrawnTo.equals(voidsEnd)) {
             return finish(stored, State.RETRACTED, null);
         }
-        int limit = Math.min(VERDICTS_A_STEP, Math.ceilDiv(table.rowsAStep(), voidsEnd.size()));
+        int limit = Math.min(
+                VERDICTS_A_STEP,
+                Math.ceilDiv(table.rowsAStep(), voidsEnd.values().size()));
         return logs.each(shard -> withdraw(stored.rule(), shard, limit))
-                .thenCompose(_ -> table.propose(new Stepped(
-                        id, stored.rule().outcome(), work.next(work.pass(), List.copyOf(withdrawnTo), List.of()))))
+                .thenCompose(_ -> table.propose(
+                        new Stepped(id, stored.rule().outcome(), work.next(work.pass(), withdrawnTo, ByShard.none()))))
                 .thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Long> withdraw(Rule rule, int shard, int limit) {
+    private CompletableFuture<Long> withdraw(Rule rule, ShardId shard, int limit) {
         long from = withdrawnTo.get(shard);
         return from == voidsEnd.get(shard)
                 ? completedFuture(from)
                 : logs.search(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
                         .thenCompose(found -> store(shard, retractions(found.verdicts(), rule.retractionReasons()))
-                                .thenApply(_ -> withdrawnTo.set(shard, found.nextPosition())));
+                                .thenApply(_ -> {
+                                    withdrawnTo = withdrawnTo.with(shard, found.nextPosition());
+                                    return found.nextPosition();
+                                }));
     }
 
     private static List<Verdict> retractions(List<VerdictRow> rows, Rule.Reasons why) {
@@ -368,12 +374,12 @@ final class RuleRunner {
     private CompletableFuture<Long> finish(Stored stored, State state, @Nullable String why) {
         Work work = stored.work();
         Outcome outcome = describe(stored.rule()).outcome().in(state, why);
-        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), List.of())))
+        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), ByShard.none())))
                 .thenApply(_ -> 0L);
     }
 
     /** Gives whether all were accepted. */
-    private CompletableFuture<Boolean> store(int shard, List<Verdict> verdicts) {
+    private CompletableFuture<Boolean> store(ShardId shard, List<Verdict> verdicts) {
         CompletableFuture<Boolean> done = completedFuture(true);
         return verdicts.isEmpty()
                 ? done

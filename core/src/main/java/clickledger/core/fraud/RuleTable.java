@@ -9,8 +9,10 @@ import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.RuleVerdictIds;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
@@ -20,7 +22,6 @@ import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -77,11 +78,11 @@ public final class RuleTable implements Concern {
         }
 
         /** The rule before its first step. */
-        static Stored created(String key, Rule rule, int clickShards) {
+        static Stored created(String key, Rule rule, ShardMap map) {
             return new Stored(
                     key,
                     Rule.created(rule.id(), rule.terms(), rule.created(), rule.salt()),
-                    new Work(0, Pass.beforeFirst(clickShards), List.of(), List.of(), 0),
+                    new Work(0, Pass.beforeFirst(map), ByShard.none(), ByShard.none(), 0),
                     null);
         }
     }
@@ -308,10 +309,7 @@ public final class RuleTable implements Concern {
 
     private Rule add(Created entry) {
         Rule rule = Rule.created(rules.size() + 1L, entry.terms(), entry.act(), entry.salt());
-        rules.add(Stored.created(
-                entry.key(),
-                rule,
-                control.replica().shardMap().clickShards().size()));
+        rules.add(Stored.created(entry.key(), rule, control.replica().spec().initialMap()));
         runIfUnfinished(rules.getLast());
         return rule;
     }
@@ -341,8 +339,7 @@ public final class RuleTable implements Concern {
         if (runner != null) {
             runner.stop();
         }
-        List<Long> starts = Collections.nCopies(
-                control.replica().shardMap().clickShards().size(), 0L);
+        ByShard<Long> starts = Pass.starts(control.replica().spec().initialMap());
         return replace(
                 rule.retracted() == null ? rule : rule.with(rule.outcome().in(State.RETRACTING, null)),
                 stored.work().next().withVoidsFrom(starts));

@@ -6,12 +6,13 @@ import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,10 @@ final class Sweep {
     }
 
     /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
-    CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
+    CompletableFuture<ByShard<List<Attempt>>> step(int maxClicks) {
         return logs.ends().thenCompose(ends -> {
-            long nowMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+            long nowMs =
+                    ends.values().stream().mapToLong(Search.End::stampMs).min().orElseThrow();
             return step(ends, nowMs, maxClicks).exceptionallyCompose(failure -> explain(Refusal.of(failure), nowMs));
         });
     }
@@ -74,29 +76,28 @@ final class Sweep {
             throw refusal;
         }
         return logs.ends().thenApply(ends -> {
-            throw ends.stream().anyMatch(end -> end.stampMs() - nowMs > ClickRules.MAX_AGE_MS)
+            throw ends.values().stream().anyMatch(end -> end.stampMs() - nowMs > ClickRules.MAX_AGE_MS)
                     ? new Refusal(Refusal.Code.UNAVAILABLE, "the cluster time leapt during a search")
                     : refusal;
         });
     }
 
-    private CompletableFuture<List<List<Attempt>>> step(List<Search.End> ends, long nowMs, int maxClicks) {
+    private CompletableFuture<ByShard<List<Attempt>>> step(ByShard<Search.End> ends, long nowMs, int maxClicks) {
         return (pass.isComplete() ? beginPass(ends, nowMs) : resume(nowMs))
                 .thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
                 .thenApply(found -> {
-                    List<List<Attempt>> clicks = IntStream.range(0, found.size())
-                            .mapToObj(shard -> found.get(shard).attempts().stream()
+                    ByShard<List<Attempt>> clicks = ByShard.of(
+                            found.shards(ShardId.Kind.CLICK),
+                            shard -> found.get(shard).attempts().stream()
                                     .filter(click -> isWanted(click, pass.from().get(shard)))
                                     .map(StoredAttempt::attempt)
-                                    .toList())
-                            .toList();
-                    pass = pass.movedTo(
-                            found.stream().map(Search.Attempts::nextPosition).toList());
+                                    .toList());
+                    pass = pass.movedTo(found.map(Search.Attempts::nextPosition));
                     return clicks;
                 });
     }
 
-    private CompletableFuture<Void> beginPass(List<Search.End> ends, long nowMs) {
+    private CompletableFuture<Void> beginPass(ByShard<Search.End> ends, long nowMs) {
         return logs.passAfter(pass, ClickLogs.positions(ends), nowMs).thenCompose(next -> {
             lost = next.isEmpty();
             if (next.isEmpty()) {
@@ -139,14 +140,14 @@ final class Sweep {
                 });
     }
 
-    private CompletableFuture<Search.Attempts> select(int shard, int maxClicks) {
+    private CompletableFuture<Search.Attempts> select(ShardId shard, int maxClicks) {
         long at = pass.at().get(shard);
         long end = pass.end().get(shard);
         if (at == end || (buckets != null && buckets.length == 0)) {
             return completedFuture(new Search.Attempts(List.of(), end));
         }
-        int limit =
-                Math.min(MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().size()));
+        int limit = Math.min(
+                MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().values().size()));
         return logs.search(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 

@@ -2,6 +2,7 @@ package clickledger.core.fraud;
 
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.io.Since;
+import clickledger.core.model.ByShard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 record Work(
         long step,
         Pass pass,
-        List<Long> voidsFrom,
-        List<List<ClickKey>> outbox,
+        ByShard<Long> voidsFrom,
+        ByShard<List<ClickKey>> outbox,
         @Since(1) long reviewed,
-        @Since(2) @Nullable List<List<Long>> outboxCosts) {
-    Work(long step, Pass pass, List<Long> voidsFrom, List<List<ClickKey>> outbox, long reviewed) {
+        @Since(2) @Nullable ByShard<List<Long>> outboxCosts) {
+    Work(long step, Pass pass, ByShard<Long> voidsFrom, ByShard<List<ClickKey>> outbox, long reviewed) {
         this(step, pass, voidsFrom, outbox, reviewed, null);
     }
 
-    Work withVoidsFrom(List<Long> positions) {
+    Work withVoidsFrom(ByShard<Long> positions) {
         return new Work(step, pass, positions, outbox, reviewed, outboxCosts);
     }
 
@@ -34,7 +35,7 @@ record Work(
         return new Work(step + 1, pass, voidsFrom, outbox, reviewed, outboxCosts);
     }
 
-    Work next(Pass newPass, List<Long> newVoidsFrom, List<List<ClickKey>> newOutbox) {
+    Work next(Pass newPass, ByShard<Long> newVoidsFrom, ByShard<List<ClickKey>> newOutbox) {
         return new Work(step + 1, newPass, newVoidsFrom, newOutbox, reviewed);
     }
 
@@ -42,7 +43,7 @@ record Work(
         return new Work(step, pass, voidsFrom, outbox, times, outboxCosts);
     }
 
-    Work withOutboxCosts(@Nullable List<List<Long>> costs) {
+    Work withOutboxCosts(@Nullable ByShard<List<Long>> costs) {
         return new Work(step, pass, voidsFrom, outbox, reviewed, costs);
     }
 }

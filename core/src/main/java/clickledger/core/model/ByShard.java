@@ -42,6 +42,10 @@ public final class ByShard<T> {
         return inIdOrder(values);
     }
 
+    public boolean isEmpty() {
+        return values.isEmpty();
+    }
+
     public boolean has(ShardId shard) {
         return shard.index() >= 0 && shard.index() < values.size();
     }

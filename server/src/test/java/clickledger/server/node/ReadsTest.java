@@ -208,7 +208,8 @@ class ReadsTest {
         Answer answer = get("/v1/advertisers/{advertiser}/ledger", "/v1/advertisers/17/ledger");
         assertThat(answer.status()).isEqualTo(503);
         assertThat(answer.header("Retry-After")).isEqualTo("1");
-        assertThat(answer.detail()).contains(FakeCluster.SPEC.initialMap().ledgerShardOf(17).toString());
+        assertThat(answer.detail())
+                .contains(FakeCluster.SPEC.initialMap().ledgerShardOf(17).toString());
     }
 
     @Test

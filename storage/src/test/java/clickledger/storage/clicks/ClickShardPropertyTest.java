@@ -188,7 +188,11 @@ class ClickShardPropertyTest {
             };
             int minute = (int) (change.windowStartMs() / CountingModel.MINUTE_MS);
             if (change.stampMs() < beforeMs
-                    && shard.spec().initialMap().ledgerShardOf(click.advertiserId()).index() == ledgerShard) {
+                    && shard.spec()
+                                    .initialMap()
+                                    .ledgerShardOf(click.advertiserId())
+                                    .index()
+                            == ledgerShard) {
                 sums.merge(
                         new Slice(click.advertiserId(), click.adId(), minute, change.billingPeriod(), kind),
                         new Sum(1, BigInteger.valueOf(click.costMicros())),
