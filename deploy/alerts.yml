@@ -20,6 +20,14 @@ groups:
           summary: "{{ $labels.shard }} has no leader."
           runbook: docs/runbooks.md#shardhasnoleader
 
+      - alert: DiskInDoubt
+        expr: clickledger_replicas_in_doubt > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} can't tell whether its disk is an old copy, and {{ $value }} shards wait."
+          runbook: docs/runbooks.md#diskindoubt
+
       - alert: WritesRefused
         expr: |
           sum by (job) (rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code!~"2..|422"}[2m]))

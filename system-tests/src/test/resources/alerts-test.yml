@@ -30,6 +30,7 @@ tests:
       - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: -3000x30}
       - {series: 'clickledger_halted_replicas', values: 0x27 1x2}
       - {series: 'clickledger_set_aside_histories', values: 0x30}
+      - {series: 'clickledger_replicas_in_doubt', values: 0x29 1}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 0x30}
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
@@ -69,6 +70,7 @@ tests:
       - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: _x20 1200x9}
       - {series: 'clickledger_halted_replicas', values: 1x30}
       - {series: 'clickledger_set_aside_histories', values: 1x30}
+      - {series: 'clickledger_replicas_in_doubt', values: 1x30}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
@@ -100,6 +102,7 @@ tests:
           - {labels: '{alertname="StateMended"}', value: 1}
           - {labels: '{alertname="ReplicaHalted"}', value: 1}
           - {labels: '{alertname="RowsSetAside"}', value: 1}
+          - {labels: '{alertname="DiskInDoubt"}', value: 1}
           - {labels: '{alertname="FileDamaged"}', value: 1}
           - {labels: '{alertname="ClockWrong"}', value: 1}
           - {labels: '{alertname="ClusterTimeApart"}', value: 1}

@@ -11,4 +11,9 @@ public record Base(long index, long term, Voters voters) {
     public static Base founding(List<MemberId> founders) {
         return new Base(-1, 0, Voters.of(founders));
     }
+
+    /** Whether a log that ends here is more up to date than one that ends there. */
+    boolean isLaterThan(long otherIndex, long otherTerm) {
+        return term == otherTerm ? index > otherIndex : term > otherTerm;
+    }
 }

@@ -10,6 +10,12 @@ public interface Effects {
     /** Asks for any member's checkpoint at or past {@code index}, to be given to {@link Raft#restore}. It may be asked again. */
     void fetchCheckpoint(long index);
 
+    /**
+     * Has every other node {@link Raft#testify}, voter or not, and gives their number. The answers are for {@link Raft#hear} of
+     * this very object, and never for that of a later start.
+     */
+    int inquire(Inquiry inquiry);
+
     /** The term in which to stand after this one. Any later one is safe. */
     default long termAfter(long term) {
         return term + 1;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * has stepped down, it refuses everything.
  */
 public final class Leader {
-    private record Read(long round, long index, LongConsumer then) {}
+    private record Read(long round, Runnable then) {}
 
     private final MemberId self;
     private final long term;
@@ -83,8 +83,8 @@ public final class Leader {
         if (!isReady()) {
             return false;
         }
-        reads.add(new Read(round + 1, log.commitIndex(), then));
-        heartbeat();
+        long index = log.commitIndex();
+        confirm(() -> then.accept(index));
         return true;
     }
 
@@ -135,6 +135,12 @@ public final class Leader {
     void begin() {
         trackFollowers();
         append(new Entry.Change(term, log.voters()));
+    }
+
+    /** Runs {@code then} once a quorum has shown after this call that it knows no later term, unless it steps down first. */
+    void confirm(Runnable then) {
+        reads.add(new Read(round + 1, then));
+        heartbeat();
     }
 
     /** Says whether it still hears a quorum. */
@@ -220,8 +226,7 @@ public final class Leader {
                 .reachedByQuorum(
                         member -> member.equals(self) ? round : follower(member).round());
         while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
-            Read read = reads.removeFirst();
-            read.then().accept(read.index());
+            reads.removeFirst().then().run();
         }
     }
 

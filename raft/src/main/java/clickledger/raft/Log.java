@@ -50,6 +50,10 @@ public final class Log {
         return new Base(index, term(index), slot(index).voters());
     }
 
+    public Base end() {
+        return baseAt(lastIndex());
+    }
+
     /** The voters of the last entry, which are in force even before it is committed. */
     public Voters voters() {
         return slots.getLast().voters();
@@ -83,7 +87,7 @@ public final class Log {
     }
 
     boolean isLaterThan(long lastIndex, long lastTerm) {
-        return lastTerm() == lastTerm ? lastIndex() > lastIndex : lastTerm() > lastTerm;
+        return end().isLaterThan(lastIndex, lastTerm);
     }
 
     /** The last place at which this log can agree with one that has this entry. It lies before the base if none is held. */

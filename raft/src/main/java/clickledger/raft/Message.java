@@ -16,6 +16,11 @@ public sealed interface Message {
 
     record Voted(long term, boolean granted) implements Message {}
 
+    /** A candidate that has its votes asks whether a voter is still in that term. See {@link Candidacy}. */
+    record Recheck(long term) implements Message {}
+
+    record Rechecked(long term) implements Message {}
+
     /** With no entries, it only asks whether the follower has the entry at {@code previousIndex}. */
     record Append(long term, long previousIndex, long previousTerm, List<Entry> entries, long commitIndex)
             implements Message {}

@@ -3,6 +3,7 @@ package clickledger.raft;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any member may vote and stand, whatever its own log says of it, since that log may lack the change that made it a
  * voter. Only the votes of those whom the candidate's log names count.
+ *
+ * <p>A member whose disk may be an old copy starts in {@link Doubt}. It only testifies until it has a floor, votes for no log
+ * below that, and stands once its own has reached it.
  */
 public final class Raft {
     private final MemberId self;
@@ -24,18 +28,24 @@ public final class Raft {
     private Role role = new Following(null);
     private int ticksSinceLeader;
 
+    /** Null once the log is proven. */
+    private @Nullable Doubt doubt;
+
+    private boolean hasTakenFloor;
+
     private sealed interface Role {}
 
     private record Following(@Nullable MemberId leader) implements Role {}
 
     /** Gathers pre-votes for the next term. If it stood in this one, it still counts the votes that slow disks send late. */
-    private record Sounding(Set<MemberId> granted, @Nullable Standing candidacy) implements Role {}
+    private record Sounding(Set<MemberId> granted, @Nullable Candidacy candidacy) implements Role {}
 
-    private record Standing(Set<MemberId> granted) implements Role {}
+    private record Standing(Candidacy candidacy) implements Role {}
 
     private record Leading(Leader leader) implements Role {}
 
-    public Raft(MemberId self, Stored stored, Tuning tuning, Effects effects) {
+    /** @param proven whether {@code stored} is known to hold all that was ever synced. Otherwise the member starts in doubt */
+    public Raft(MemberId self, Stored stored, boolean proven, Tuning tuning, Effects effects) {
         this.self = self;
         this.tuning = tuning;
         this.effects = effects;
@@ -47,6 +57,7 @@ public final class Raft {
         }
         timer = new ElectionTimer(tuning, effects);
         timer.awaitTurn(self, null, log.voters());
+        doubt = proven ? null : new Doubt(self, log, tuning, effects, this::term, this::takeFloor);
     }
 
     public MemberId self() {
@@ -66,6 +77,15 @@ public final class Raft {
         return role instanceof Leading(Leader leader) ? leader : null;
     }
 
+    public boolean isInDoubt() {
+        return doubt != null;
+    }
+
+    /** Whether it reads messages, which one in doubt does only once it has a floor. */
+    public boolean takesPart() {
+        return doubt == null || doubt.hasFloor();
+    }
+
     public void tick() {
         if (role instanceof Leading(Leader leader)) {
             if (!leader.tick()) {
@@ -74,7 +94,9 @@ public final class Raft {
             return;
         }
         ticksSinceLeader = Math.min(ticksSinceLeader + 1, tuning.loyaltyTicks());
-        if (timer.tick() && output.isSynced()) {
+        if (doubt != null) {
+            doubt.tick(hasLeader());
+        } else if (timer.tick() && output.isSynced()) {
             sound();
         }
     }
@@ -106,6 +128,7 @@ public final class Raft {
             }
             log.reset(checkpoint);
             output.write(new Write.Reset(checkpoint));
+            proveAtFloor();
         }
         // Another member has committed more than this one knew of.
         if (!(role instanceof Following)) {
@@ -118,6 +141,7 @@ public final class Raft {
         stepDown();
         log.reset(next);
         output.write(new Write.Reset(next));
+        proveAtFloor();
     }
 
     /**
@@ -129,6 +153,7 @@ public final class Raft {
         Entry change = new Entry.Change(term(), Voters.of(voters));
         log.append(change);
         output.write(new Write.Entries(log.lastIndex(), List.of(change)));
+        prove();
     }
 
     /** The first of the entries that {@link #receive} would replace, or else the index behind the log's last. */
@@ -145,7 +170,11 @@ public final class Raft {
         timer.awaitElection();
     }
 
-    public void receive(MemberId from, Message message) {
+    /** The {@code run} differs between two of the sender's messages if it has been in doubt between them */
+    public void receive(MemberId from, long run, Message message) {
+        if (!takesPart()) {
+            return;
+        }
         if (message.term() < term()) {
             answerOutdated(from, message);
             return;
@@ -159,11 +188,17 @@ public final class Raft {
             case Message.PreVote request -> preVote(from, request);
             case Message.PreVoted answer -> preVoted(from, answer);
             case Message.Vote request -> vote(from, request);
-            case Message.Voted answer -> voted(from, answer);
+            case Message.Voted answer -> voted(from, run, answer);
+            case Message.Recheck _ -> recheck(from);
+            case Message.Rechecked _ -> rechecked(from, run);
             case Message.Append append -> append(from, append);
             case Message.Trimmed trimmed -> trimmed(from, trimmed);
             case Message.Heartbeat heartbeat -> heartbeat(from, heartbeat);
-            case Message.TakeOver _ -> stand();
+            case Message.TakeOver _ -> {
+                if (doubt == null) {
+                    stand();
+                }
+            }
             case Message.Appended _, Message.Rejected _, Message.Heard _ -> {
                 if (role instanceof Leading(Leader leader)) {
                     leader.receive(from, message);
@@ -177,13 +212,92 @@ public final class Raft {
     private void answerOutdated(MemberId from, Message message) {
         switch (message) {
             case Message.PreVote _ -> output.send(from, new Message.PreVoted(term(), false));
-            case Message.Vote _ -> output.send(from, new Message.Voted(term(), false));
+            case Message.Vote _, Message.Recheck _ -> output.send(from, new Message.Voted(term(), false));
             case Message.Heartbeat _ -> output.send(from, new Message.Heard(term(), 0));
             default -> {}
         }
     }
 
+    // Doubt.
+
+    /**
+     * Answers a member in doubt, unless it leads and steps down first. {@code reply} must not call the member.
+     *
+     * @param lost see {@link Testimony#lost}
+     */
+    public void testify(long fence, List<Long> lost, Consumer<Testimony> reply) {
+        if (fence > term()) {
+            enterTerm(fence, null);
+        }
+        if (role instanceof Leading(Leader leader)) {
+            leader.confirm(() -> reply.accept(new Testimony(self, term(), log.end(), Testimony.Lead.CONFIRMED, lost)));
+        } else {
+            Testimony.Lead lead = hasLeader() ? Testimony.Lead.HEARD : Testimony.Lead.NONE;
+            Testimony testimony = new Testimony(self, term(), log.end(), lead, lost);
+            output.afterSync(() -> reply.accept(testimony));
+        }
+    }
+
+    /** Takes an answer to {@link Effects#inquire}. */
+    public void hear(Inquiry asked, Testimony testimony) {
+        if (doubt != null) {
+            doubt.hear(asked, testimony);
+        }
+    }
+
+    /**
+     * Ends any doubt, on an operator's word that the disk is no old copy. A false word can lose committed entries.
+     *
+     * @param leastTerm should be past any term that it may have forgotten
+     */
+    public void trust(long leastTerm) {
+        if (doubt != null) {
+            enterTerm(Math.max(leastTerm, term()), self);
+            prove();
+        }
+    }
+
+    private void prove() {
+        if (doubt != null) {
+            doubt = null;
+            output.write(new Write.Proven());
+        }
+    }
+
+    /** It may have voted in that term, and forgotten. Its first floor always writes, by which hosts know its run for a new one. */
+    private void takeFloor(long ofTerm) {
+        if (ofTerm > term() || !hasTakenFloor) {
+            enterTerm(Math.max(ofTerm, term()), self);
+        } else if (ballot.vote() == null) {
+            ballot = new Write.Ballot(term(), self);
+            output.write(ballot);
+        }
+        hasTakenFloor = true;
+        proveAtFloor();
+    }
+
+    private void proveAtFloor() {
+        if (doubt != null && reachesFloor(log.lastIndex(), log.lastTerm())) {
+            output.afterSync(this::prove);
+        }
+    }
+
+    private boolean reachesFloor(long lastIndex, long lastTerm) {
+        return doubt == null || doubt.isReachedBy(lastIndex, lastTerm);
+    }
+
     // Elections.
+
+    private boolean hasLeader() {
+        return role instanceof Leading
+                || (role instanceof Following(MemberId leader)
+                        && leader != null
+                        && ticksSinceLeader < tuning.loyaltyTicks());
+    }
+
+    private boolean mayVoteFor(long lastIndex, long lastTerm) {
+        return !log.isLaterThan(lastIndex, lastTerm) && reachesFloor(lastIndex, lastTerm);
+    }
 
     private void sound() {
         become(new Sounding(new HashSet<>(), candidacy()));
@@ -194,15 +308,11 @@ public final class Raft {
     }
 
     private void preVote(MemberId from, Message.PreVote request) {
-        boolean hasLeader = role instanceof Leading
-                || (role instanceof Following(MemberId leader)
-                        && leader != null
-                        && ticksSinceLeader < tuning.loyaltyTicks());
         // While it stores a ballot, an election is under way. With slow disks, each winner would fall to the next.
         boolean granted = request.term() > term()
-                && !hasLeader
+                && !hasLeader()
                 && output.isSynced()
-                && !log.isLaterThan(request.lastIndex(), request.lastTerm());
+                && mayVoteFor(request.lastIndex(), request.lastTerm());
         output.send(from, new Message.PreVoted(granted ? request.term() : term(), granted));
     }
 
@@ -221,20 +331,20 @@ public final class Raft {
      */
     private void stand() {
         enterTerm(effects.termAfter(term()), self);
-        become(new Standing(new HashSet<>()));
+        become(new Standing(new Candidacy(self, log.voters())));
         Message.Vote request = new Message.Vote(term(), log.lastIndex(), log.lastTerm());
         output.afterSync(() -> {
             if (role instanceof Standing && term() == request.term()) {
                 timer.awaitElection();
                 otherVoters().forEach(voter -> output.send(voter, request));
-                voted(self, new Message.Voted(request.term(), true));
+                voted(self, 0, new Message.Voted(request.term(), true));
             }
         });
     }
 
     private void vote(MemberId from, Message.Vote request) {
         boolean free = ballot.vote() == null || from.equals(ballot.vote());
-        if (!free || log.isLaterThan(request.lastIndex(), request.lastTerm())) {
+        if (!free || !mayVoteFor(request.lastIndex(), request.lastTerm())) {
             output.send(from, new Message.Voted(term(), false));
             return;
         }
@@ -246,21 +356,46 @@ public final class Raft {
         });
     }
 
-    private void voted(MemberId from, Message.Voted answer) {
-        if (candidacy() instanceof Standing(Set<MemberId> granted) && answer.granted()) {
-            granted.add(from);
-            if (log.voters().isQuorum(granted::contains)) {
-                Leader leader = new Leader(self, term(), log, output, tuning);
-                become(new Leading(leader));
-                timer.awaitTurn(self, self, log.voters());
-                leader.begin();
+    private void voted(MemberId from, long run, Message.Voted answer) {
+        Candidacy candidacy = candidacy();
+        if (candidacy == null || !answer.granted() || !candidacy.count(from, run)) {
+            return;
+        }
+        if (candidacy.isWon()) {
+            lead();
+        } else {
+            become(new Standing(candidacy));
+            timer.awaitElection();
+            candidacy.supporters().forEach(voter -> output.send(voter, new Message.Recheck(term())));
+        }
+    }
+
+    private void recheck(MemberId candidate) {
+        timer.awaitElection();
+        // Behind the write by which a host knows a new run.
+        output.sendAfterSync(candidate, new Message.Rechecked(term()));
+    }
+
+    private void rechecked(MemberId from, long run) {
+        Candidacy candidacy = candidacy();
+        if (candidacy != null) {
+            candidacy.recheck(from, run);
+            if (candidacy.isWon()) {
+                lead();
             }
         }
     }
 
-    private @Nullable Standing candidacy() {
+    private void lead() {
+        Leader leader = new Leader(self, term(), log, output, tuning);
+        become(new Leading(leader));
+        timer.awaitTurn(self, self, log.voters());
+        leader.begin();
+    }
+
+    private @Nullable Candidacy candidacy() {
         return switch (role) {
-            case Standing standing -> standing;
+            case Standing standing -> standing.candidacy();
             case Sounding sounding -> sounding.candidacy();
             case Following _, Leading _ -> null;
         };
@@ -270,7 +405,10 @@ public final class Raft {
 
     private void heartbeat(MemberId leader, Message.Heartbeat heartbeat) {
         follow(leader);
-        log.commit(heartbeat.commitIndex());
+        // The index may rest on an acknowledgement that this disk has forgotten, and so name another entry here.
+        if (doubt == null) {
+            log.commit(heartbeat.commitIndex());
+        }
         output.send(leader, new Message.Heard(term(), heartbeat.round()));
     }
 
@@ -295,6 +433,7 @@ public final class Raft {
             log.dropFrom(fresh.firstIndex());
             fresh.entries().forEach(log::append);
             output.write(fresh);
+            proveAtFloor();
         }
         long sharedIndex = append.previousIndex() + entries.size();
         log.commit(Math.min(append.commitIndex(), sharedIndex));

@@ -15,4 +15,7 @@ public sealed interface Write {
 
     /** Drops all entries. The log goes on behind {@code base}. */
     record Reset(Base base) implements Write {}
+
+    /** The log is proven from here on. That must be noted where no copy of the disk has it, and no reboot leaves it. */
+    record Proven() implements Write {}
 }

@@ -127,7 +127,9 @@ class ElectionTest {
         five.deliver(vote);
         assertThat(candidate.leads()).isFalse();
 
-        five.roundTrip(candidate, five.founder(3));
+        assertThat(five.mail(candidate, voter)).as("rechecks").isEmpty();
+
+        five.settle(candidate, voter, five.founder(3));
         assertThat(candidate.leads()).isTrue();
     }
 

@@ -295,6 +295,7 @@ class AbsentFilesTest {
         byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
         first.start();
         third.start();
+        inspector.trustAfterRefusal();
 
         await(() -> third.dataDisk().exists(path.replace("-" + (FILES + 2), "-" + FILES)));
         scheduler.runFor(30_000);

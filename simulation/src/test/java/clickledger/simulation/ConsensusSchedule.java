@@ -22,7 +22,7 @@ import java.util.Set;
  */
 final class ConsensusSchedule {
     /** How much a run did, which shows that it tested something. */
-    record Outcome(long fingerprint, int confirmed, int reads) {}
+    record Outcome(long fingerprint, int confirmed, int reads, int nodes, int putBacks) {}
 
     private static final List<ShardId> LISTS = List.of(ShardId.click(0), ShardId.ledger(0));
     private static final long TIMEOUT_MS = 2000;
@@ -81,7 +81,9 @@ final class ConsensusSchedule {
                 histories.values().stream()
                         .mapToInt(history -> history.confirmed.size())
                         .sum(),
-                reads);
+                reads,
+                world.nodes().size(),
+                faults.putBacks());
     }
 
     private void add(ShardId shard) {

@@ -3,6 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,12 @@ class ConsensusSimulationTest {
                         .sum(),
                 outcomes.stream().mapToLong(ConsensusSchedule.Outcome::reads).sum());
         assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.reads() > 0);
+
+        Map<Integer, Integer> putBacks = outcomes.stream()
+                .collect(Collectors.groupingBy(
+                        ConsensusSchedule.Outcome::nodes, Collectors.summingInt(ConsensusSchedule.Outcome::putBacks)));
+        System.out.println("machines put back unwitnessed, by the number of nodes: " + putBacks);
+        assertThat(putBacks.values()).allMatch(count -> SCHEDULES < 500 || count > 0);
     }
 
     @Test

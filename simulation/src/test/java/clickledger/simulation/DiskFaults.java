@@ -14,9 +14,12 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +47,9 @@ final class DiskFaults {
     /** Each node's data disk at earlier times, for as long as it keeps the marks that show them to be old. */
     private final Map<Node, List<SimulatedDisk>> copies = new LinkedHashMap<>();
 
+    /** The nodes whose marks are sure to name each log that they vote with. */
+    private final Set<Node> marked = new HashSet<>();
+
     /** What is to be undone before the node is started for the last time. */
     private final List<Runnable> undoings = new ArrayList<>();
 
@@ -51,6 +57,8 @@ final class DiskFaults {
     private boolean needsWitnesses;
 
     private boolean healed;
+    private boolean holdsImage;
+    private int putBacks;
 
     /** If replicas move too, there is less room for lost disks. */
     DiskFaults(World world, boolean moving, Consumer<Runnable> soon) {
@@ -82,6 +90,7 @@ final class DiskFaults {
     void watch() {
         scheduler.after(MENDED_POLL_MS, () -> {
             var _ = isOver();
+            trustWhereNeeded();
             world.nodes().stream().filter(node -> !unsound.containsKey(node)).forEach(Node::endExcusesIfMended);
             watch();
         });
@@ -102,6 +111,20 @@ final class DiskFaults {
         return unsound.isEmpty();
     }
 
+    /** A node answers for no lost log that its marks lack, so a bare majority that reboots meanwhile needs an operator's true word. */
+    private void trustWhereNeeded() {
+        world.nodes().stream()
+                .filter(node -> !unsound.containsKey(node) && node.ready())
+                .forEach(marked::add);
+        if (!marked.containsAll(unsound.keySet())
+                && world.nodes().stream().allMatch(Node::running)
+                && world.groups().stream().anyMatch(group -> group.leaders().isEmpty() && group.mayAwaitAWord())) {
+            world.nodes().stream()
+                    .filter(node -> !unsound.containsKey(node) && node.isInDoubt())
+                    .forEach(Node::trust);
+        }
+    }
+
     private void empty(Node node) {
         harm(node, () -> node.mount(node.newDisk(), node.configDisk()));
     }
@@ -112,6 +135,7 @@ final class DiskFaults {
             harm(node, () -> {
                 copies.remove(node);
                 node.mount(node.newDisk(), node.newDisk());
+                marked.remove(node);
             });
         }
     }
@@ -121,6 +145,7 @@ final class DiskFaults {
         if (world.groups().stream().anyMatch(Group::hasHadLeader) && mayHarm(node)) {
             copies.remove(node);
             Node old = node.replace();
+            marked.remove(node);
             CompletableFuture<Roster> announced = announce(node);
             unsound.put(node, () -> {
                 boolean over = announced.isDone() && old.isShutOut();
@@ -186,6 +211,51 @@ final class DiskFaults {
                 }
             });
         }
+    }
+
+    /**
+     * Aims at a fork. While the image is fresh a minority falls behind, and when the machine comes back from it, most of those that
+     * know better are cut off.
+     */
+    void putBackUnwitnessed(Node node) {
+        if (holdsImage || !isOver() || !node.ready()) {
+            return;
+        }
+        holdsImage = true;
+        SimulatedDisk config = node.configDisk();
+        SimulatedDisk oldData = node.dataDisk().copy();
+        SimulatedDisk oldConfig = config.copy();
+        List<Node> others = new ArrayList<>(world.nodes());
+        others.remove(node);
+        Collections.shuffle(others, scheduler.random());
+        int behind = others.size() / 2;
+        others.subList(0, behind).forEach(world.network()::isolate);
+        soon.accept(() -> {
+            holdsImage = false;
+            world.network().heal();
+            if (!healed
+                    && isOver()
+                    && config.equals(node.configDisk())
+                    && node.promises().putBackMachine(oldData, oldConfig, false)) {
+                others.subList(behind, others.size()).stream()
+                        .filter(_ -> scheduler.chance(0.8))
+                        .forEach(world.network()::isolate);
+                copies.remove(node);
+                needsWitnesses = true;
+                putBacks++;
+                if (moving) {
+                    marked.remove(node);
+                }
+                unsound.put(node, node.promises()::isVouchedForByAll);
+                node.start();
+                soon.accept(world.network()::heal);
+            }
+        });
+    }
+
+    /** How often {@link #putBackUnwitnessed} has gone through. */
+    int putBacks() {
+        return putBacks;
     }
 
     /** It starts once without its data volume. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 final class Faults {
     private static final long DAY_MS = 86_400_000;
     private static final int SICKNESS_RARITY = 5;
+    private static final int PUT_BACK_GAP_MS = 5000;
     private static final long[] SKEWS_MS = {900, -900, 5000, -5000, 172_800_000, -172_800_000};
     private static final List<String> STEPS = List.of(
             "writes",
@@ -103,6 +104,9 @@ final class Faults {
         }
         strike(mix, longestGapMs);
         strike(sicknesses, SICKNESS_RARITY * longestGapMs);
+        if (scheduler.chance(0.5)) {
+            strike(List.of(() -> disks.putBackUnwitnessed(anyNode())), PUT_BACK_GAP_MS);
+        }
         disks.watch();
         double afterEvents = pick(List.of(0.0, 0.0, 0.03, 0.1));
         world.onEvent(where -> {
@@ -110,6 +114,10 @@ final class Faults {
                 scheduler.after(random.nextInt(10), () -> strikeNear(where));
             }
         });
+    }
+
+    int putBacks() {
+        return disks.putBacks();
     }
 
     void heal() {

@@ -69,6 +69,7 @@ final class ForkSchedule {
         world = new World(
                 scheduler, setup.spec(), 3, Product.compared(Product.withRoster(Product.replicas(), founding)));
         world.beginWithFormat(formatVersion);
+        world.trustEveryDisk();
         world.serveNodeRequests(new ModelRecount(world, archive));
         time = new Timekeeper(world);
         writers = new Writers(world);

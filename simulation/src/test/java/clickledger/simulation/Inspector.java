@@ -9,6 +9,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -54,6 +55,19 @@ record Inspector(World world) {
                     return world.outside().callReplica(member.node().id(), member.shard(), request, TIMEOUT_MS);
                 },
                 _ -> true);
+    }
+
+    /** For a bare majority that has just started. If a machine of it has rebooted, it must refuse until an operator's word. */
+    void trustAfterRefusal() {
+        world.scheduler().runFor(2 * TIMEOUT_MS);
+        List<Node> doubted = world.nodes().stream().filter(Node::isInDoubt).toList();
+        check(
+                doubted.isEmpty()
+                        || world.groups().stream()
+                                .allMatch(group -> group.leaders().isEmpty()),
+                Invariant.OLD_DISK_IS_REFUSED,
+                () -> "a shard serves without a word: " + world.groups());
+        doubted.forEach(Node::trust);
     }
 
     void check(boolean holds, Invariant invariant, Supplier<String> detail) {

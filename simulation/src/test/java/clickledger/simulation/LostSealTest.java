@@ -137,6 +137,7 @@ class LostSealTest {
             inspector = new Inspector(world);
             calendar = world.spec().calendar();
             // There are two histories for a while. The audit shows that one is left.
+            world.trustEveryDisk();
             scheduler.demandOnly(EnumSet.complementOf(
                     EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
         }

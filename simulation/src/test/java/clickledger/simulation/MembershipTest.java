@@ -64,6 +64,7 @@ class MembershipTest {
         world.node(3).crash();
         world.node(2).crash();
         world.node(1).start();
+        inspector.trustAfterRefusal();
 
         add();
     }
@@ -84,6 +85,7 @@ class MembershipTest {
         world.nodes().forEach(Node::crash);
         world.node(1).start();
         fresh.start();
+        inspector.trustAfterRefusal();
 
         add();
     }
@@ -220,7 +222,7 @@ class MembershipTest {
         Roster after = inspector.ask(ShardId.CONTROL, new RosterChange.Assign(pair[1], Roster.Duty.DRAINED));
         // A new leader of the control shard has yet to learn each shard's voters.
         Node control = world.group(ShardId.CONTROL).leaders().getFirst().node();
-        control.crash();
+        control.kill();
         control.start();
 
         List<Boolean> stuck = movesOnto(pair[0], before, after);
@@ -261,7 +263,8 @@ class MembershipTest {
         world.nodes().forEach(Node::crash);
         world.node(1).start();
         world.node(2).start();
-        scheduler.runFor(20_000);
+        inspector.trustAfterRefusal();
+        scheduler.runFor(16_000);
 
         assertThat(contexts.get(1).trustedNowMs()).as("the time of a majority").isPresent();
     }

@@ -75,7 +75,7 @@ class OutvotedStateTest {
         outvote();
         leaveNoSoundCheckpointInReach();
 
-        wrong.crash();
+        wrong.kill();
         // The disk would report the step to the program that has died.
         wrong.dataDisk().onStep(_ -> {});
         wrong.dataDisk().delete(SHARD + "/outvoted");
@@ -136,7 +136,7 @@ class OutvotedStateTest {
 
     private void restart(Node node) {
         node.noteWrongState();
-        node.crash();
+        node.kill();
         node.start();
         world.scheduler().runFor(20_000);
     }

@@ -72,7 +72,7 @@ class SickNodeTest {
         Node sick = world.node(leader.id() % 3 + 1);
         Node third = world.node(sick.id() % 3 + 1);
         sick.setLateApplying(1);
-        third.crash();
+        third.kill();
         assertThat(confirmsWithin(1000)).isTrue();
         // Only the sick one has that entry, so only it can win.
         leader.crash();

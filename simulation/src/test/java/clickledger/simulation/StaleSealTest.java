@@ -27,6 +27,7 @@ class StaleSealTest {
     @Test
     void soundReplicasReportNoMendAgainstASealThatIsWithdrawn() throws IOException {
         world.serveNodeRequests(new ModelRecount(world, new ArchiveRows()));
+        world.trustEveryDisk();
         scheduler.demandOnly(EnumSet.complementOf(
                 EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
         Timekeeper time = new Timekeeper(world);

@@ -2,6 +2,7 @@ package clickledger.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.identity.BootFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,14 @@ class SystemdUnitTest {
     void anOperatorsFoldersAreInAFileThatAnUpgradeLeavesAlone() throws IOException {
         assertThat(Files.readString(Path.of("../docs/operations.md")))
                 .containsSubsequence("systemctl edit clickledger", "RequiresMountsFor=", "ReadWritePaths=");
+    }
+
+    @Test
+    void theBootMarksOutliveARestartOfTheService() throws IOException {
+        assertThat(valuesOf("Environment"))
+                .contains(BootFolder.VARIABLE + "=/run/"
+                        + valuesOf("RuntimeDirectory").getFirst());
+        assertThat(valuesOf("RuntimeDirectoryPreserve")).containsExactly("yes");
     }
 
     private static List<String> valuesOf(String key) throws IOException {

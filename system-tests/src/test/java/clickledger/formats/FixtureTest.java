@@ -281,7 +281,19 @@ class FixtureTest {
             for (LocalNode node : first) {
                 node.start(Launch.PLAIN);
             }
-            eventually().until(() -> first.stream().allMatch(LocalCluster::isReady));
+            // No log of an earlier release has a boot mark, and these are a bare majority.
+            for (LocalNode node : first) {
+                String word = "nodes trust " + node.id();
+                eventually()
+                        .until(() -> clickledger("status --dir", local.directory())
+                                .out()
+                                .contains(word));
+                assertThat(LocalCluster.isReady(node)).isFalse();
+            }
+            eventually().until(() -> {
+                first.forEach(node -> clickledger("nodes trust", node.id(), "--dir", local.directory()));
+                return first.stream().allMatch(LocalCluster::isReady);
+            });
             return new ManualCluster(local, NOW);
         });
     }

@@ -11,6 +11,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -141,6 +142,28 @@ public final class NodesCommand {
     void replicas(@Parameters(paramLabel = "N", description = "3 to 9.") int replicas, @Mixin Common common)
             throws IOException {
         run(common, client -> NodeChange.post(client, "/v1/replicas", Map.of("replicas", replicas)));
+    }
+
+    @Command(
+            name = "trust",
+            description = {
+                "Let a rebooted node vote, where too few others are up to prove that its disk is current.",
+                "If the node was restored from an image or a copy, this can lose confirmed clicks."
+            })
+    void trust(
+            @Parameters(paramLabel = "ID", description = ID) int id,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = cluster.client().open()) {
+            output.report(client.postRepeatable(NodeProgress.PATH + "/" + id + "/trust", Map.of()), answer -> {
+                String shards = answer.required("shards")
+                        .valueStream()
+                        .map(JsonNode::stringValue)
+                        .collect(Collectors.joining(", "));
+                output.line("node %d %s", id, shards.isEmpty() ? "waits in no shard" : "now votes in " + shards);
+            });
+        }
     }
 
     private static void assign(ClickLedgerClient client, int id, String duty) {

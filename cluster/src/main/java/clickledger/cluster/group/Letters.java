@@ -40,6 +40,9 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
     private static final int HEARD = 10;
     private static final int TAKE_OVER = 11;
 
+    /** A recheck travels as a heartbeat of this round, which no leader uses. So 0.3.0 answers it too. */
+    private static final int RECHECK_ROUND = -1;
+
     private static final int COMMAND = 1;
     private static final int CHANGE = 2;
 
@@ -120,6 +123,8 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
             case Message.Trimmed trimmed -> write(out, TRIMMED, trimmed.index(), trimmed.indexTerm());
             case Message.Heartbeat beat -> write(out, HEARTBEAT, beat.commitIndex(), beat.round());
             case Message.Heard answer -> write(out, HEARD, answer.round());
+            case Message.Recheck _ -> write(out, HEARTBEAT, -1, RECHECK_ROUND);
+            case Message.Rechecked _ -> write(out, HEARD, RECHECK_ROUND);
             case Message.TakeOver _ -> write(out, TAKE_OVER);
         }
     }
@@ -142,8 +147,14 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
             case APPENDED -> new Message.Appended(term, in.readSigned(), in.readSigned());
             case REJECTED -> new Message.Rejected(term, in.readSigned(), in.readSigned(), in.readSigned());
             case TRIMMED -> new Message.Trimmed(term, in.readSigned(), in.readSigned());
-            case HEARTBEAT -> new Message.Heartbeat(term, in.readSigned(), in.readSigned());
-            case HEARD -> new Message.Heard(term, in.readSigned());
+            case HEARTBEAT -> {
+                Message.Heartbeat beat = new Message.Heartbeat(term, in.readSigned(), in.readSigned());
+                yield beat.round() == RECHECK_ROUND ? new Message.Recheck(term) : beat;
+            }
+            case HEARD -> {
+                long round = in.readSigned();
+                yield round == RECHECK_ROUND ? new Message.Rechecked(term) : new Message.Heard(term, round);
+            }
             case TAKE_OVER -> new Message.TakeOver(term);
             default -> throw new IllegalArgumentException("no Raft message has the id " + id);
         };

@@ -10,11 +10,13 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.Effects;
 import clickledger.raft.Entry;
+import clickledger.raft.Inquiry;
 import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Message;
 import clickledger.raft.Raft;
+import clickledger.raft.Testimony;
 import clickledger.raft.Tuning;
 import clickledger.raft.Voters;
 import clickledger.raft.Write;
@@ -74,7 +76,12 @@ public final class RaftMember {
     private long fedIndex = -1;
     private long releasedIndex;
     private long trimmedAwayIndex = -1;
+
+    /** The weight of each write that is not durable yet, and their sum. */
+    private final ArrayDeque<Long> unsynced = new ArrayDeque<>();
+
     private long unsyncedBytes;
+    private long syncedWrites;
     private long leaderHeardMs;
     private long acknowledgedIndex = -1;
 
@@ -98,7 +105,7 @@ public final class RaftMember {
         }
     }
 
-    private record Deferred(MemberId from, Message.Append append) {}
+    private record Deferred(MemberId from, long run, Message.Append append) {}
 
     private record Drop(long firstIndex, Base last, CompletableFuture<Done> allowed) {}
 
@@ -116,7 +123,7 @@ public final class RaftMember {
         this.network = network;
         sender = new Sender(machine.loop(), network, this::unreadable);
         Tuning tuning = tuning(network.memberBytes());
-        raft = new Raft(disk.self(), disk.takeStored(), tuning, new Wiring());
+        raft = new Raft(disk.self(), disk.takeStored(), disk.isProven(), tuning, new Wiring());
         leadership = new Leadership(raft, machine.loop(), this::step);
         status = new Status(raft.term(), false, raft.log().voters());
         releasedIndex = raft.log().lastIndex();
@@ -154,6 +161,33 @@ public final class RaftMember {
     /** Completes with the reason why the log must be closed and opened again. The member does nothing more. */
     public CompletableFuture<Throwable> failure() {
         return failure;
+    }
+
+    /** Whether its log has yet to be proven current, and to get its boot mark. For any thread. */
+    public boolean isInDoubt() {
+        return !disk.isProven();
+    }
+
+    /** See {@link Raft#trust}. The word may come before the cluster time does, and is too rare for a fast clock to matter. */
+    public void trust() {
+        long nowMs =
+                network.fellows().clusterTimeMs().orElse(machine.wallClock().millis());
+        step(() -> raft.trust(nowMs));
+    }
+
+    /** See {@link Raft#testify}. If the member stops or loses its lead first, no answer comes. */
+    public CompletableFuture<Testimony> testify(long fence) {
+        if (frozen) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " may be about to give up its log");
+        }
+        CompletableFuture<Testimony> answer = new CompletableFuture<>();
+        step(() -> raft.testify(fence, disk.undeletedIncarnations(), answer::complete));
+        return answer;
+    }
+
+    /** Makes another member enter that term, by a message that does nothing else. */
+    public void tellTerm(MemberId other, long term) {
+        post(other, new Message.Voted(term, false));
     }
 
     public long leaderSilenceMs() {
@@ -283,7 +317,7 @@ public final class RaftMember {
 
     void tick(boolean heartbeat) {
         takeDeferred();
-        if (frozen || (raft.term() == 0 && courtesyTicks-- > 0)) {
+        if (frozen || (log().lastIndex() < 0 && !raft.isInDoubt() && courtesyTicks-- > 0)) {
             return;
         }
         step(() -> {
@@ -306,7 +340,7 @@ public final class RaftMember {
         MemberId from = new MemberId(fromNode, letter.from());
         Message message = letter.message();
         disk.heard(from, letter.mark());
-        if (frozen) {
+        if (frozen || !raft.takesPart()) {
             return;
         }
         leadership.heard(from, letter.fitness());
@@ -317,21 +351,22 @@ public final class RaftMember {
                 return;
             }
             leaderHeardMs = machine.loop().elapsedMs();
-            acknowledgedIndex = Math.max(acknowledgedIndex, heartbeat.commitIndex());
+            acknowledgedIndex = raft.isInDoubt() ? -1 : Math.max(acknowledgedIndex, heartbeat.commitIndex());
             leaderNode = fromNode;
             unmatchedHeartbeats = heartbeat.commitIndex() < 0 ? unmatchedHeartbeats + 1 : 0;
         }
         if (!(message instanceof Message.Append append) || (deferred.isEmpty() && mayTake(append))) {
-            step(() -> raft.receive(from, message));
+            // A mark names the last run that wrote, and a member writes before it speaks after a doubt.
+            step(() -> raft.receive(from, letter.mark().run(), message));
         } else if (deferred.size() < MAX_DEFERRED_APPENDS) {
-            deferred.add(new Deferred(from, append));
+            deferred.add(new Deferred(from, letter.mark().run(), append));
         }
     }
 
     private void takeDeferred() {
         while (!deferred.isEmpty() && mayTake(deferred.getFirst().append())) {
             Deferred next = deferred.removeFirst();
-            step(() -> raft.receive(next.from(), next.append()));
+            step(() -> raft.receive(next.from(), next.run(), next.append()));
         }
     }
 
@@ -405,8 +440,18 @@ public final class RaftMember {
         }
     }
 
+    private void post(MemberId to, Message message) {
+        if (disk.isVouchedForBy(to.node())) {
+            sender.send(
+                    to.node(),
+                    new Letter(shard, self().incarnation(), to.incarnation(), disk.mark(), fitness, message));
+        }
+    }
+
     private void synced(long writes) {
-        unsyncedBytes = 0;
+        for (; syncedWrites < writes; syncedWrites++) {
+            unsyncedBytes -= unsynced.removeFirst();
+        }
         step(() -> raft.synced(writes));
     }
 
@@ -427,21 +472,29 @@ public final class RaftMember {
     private final class Wiring implements Effects {
         @Override
         public void send(MemberId to, Message message) {
-            if (disk.isVouchedForBy(to.node())) {
-                sender.send(
-                        to.node(),
-                        new Letter(shard, self().incarnation(), to.incarnation(), disk.mark(), fitness, message));
-            }
+            post(to, message);
+        }
+
+        @Override
+        public int inquire(Inquiry inquiry) {
+            return network.fellows().inquire(RaftMember.this, inquiry.fence(), testimony -> {
+                if (!frozen) {
+                    step(() -> raft.hear(inquiry, testimony));
+                }
+            });
         }
 
         @Override
         public void write(Write write) {
+            long bytes = 0;
             if (write instanceof Write.Entries entries) {
                 releasedIndex = Math.min(releasedIndex, entries.firstIndex() - 1);
-                unsyncedBytes += log().bytesBetween(entries.firstIndex() - 1, log().lastIndex());
+                bytes = log().bytesBetween(entries.firstIndex() - 1, log().lastIndex());
             } else if (write instanceof Write.Reset(Base base)) {
                 releasedIndex = base.index();
             }
+            unsynced.add(bytes);
+            unsyncedBytes += bytes;
             disk.write(write);
         }
 
@@ -454,12 +507,13 @@ public final class RaftMember {
         }
 
         /**
-         * Voters that have forgotten a term could use it again, and their entries would pass for those of that term. With the
-         * time as the term they don't, and the history that went on last wins.
+         * After a false word, voters that have forgotten a term could use it again, and their entries would pass for those of
+         * that term. With the time as the term they don't, and the history that went on last wins. One fast wall clock would put
+         * all later terms ahead of the time, so it goes by the cluster time, which follows no leap.
          */
         @Override
         public long termAfter(long term) {
-            long nowMs = machine.wallClock().millis();
+            long nowMs = network.fellows().clusterTimeMs().orElse(0);
             return nowMs > term ? nowMs : term + 1 + random(MAX_TERM_STEP);
         }
 

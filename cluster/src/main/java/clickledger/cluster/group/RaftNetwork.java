@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a node's Raft members, on its loop. They tick together, and what one turn of the loop produces leaves as one message
@@ -31,6 +32,7 @@ public final class RaftNetwork {
     private final long memberBytes;
     private final NodeLoop loop;
     private final Transport transport;
+    private final Fellows fellows;
     private final Map<ShardId, RaftMember> members = new LinkedHashMap<>();
     private final Map<Route, Pending> pending = new LinkedHashMap<>();
     private long ticks;
@@ -44,10 +46,11 @@ public final class RaftNetwork {
     }
 
     /** @param memoryBytes for the entries that the members keep in memory, and again for those on the way to one follower */
-    public RaftNetwork(NodeLoop loop, Transport transport, long memoryBytes, int shards) {
+    public RaftNetwork(NodeLoop loop, Transport transport, Fellows fellows, long memoryBytes, int shards) {
         memberBytes = Math.clamp(memoryBytes / shards, MIN_MEMBER_BYTES, MAX_MEMBER_BYTES);
         this.loop = loop;
         this.transport = transport;
+        this.fellows = fellows;
         transport.serve(Letters.class, (from, letters) -> {
             List<Letter> unpacked = letters.unpack();
             loop.execute(() -> deliver(from, unpacked));
@@ -58,6 +61,15 @@ public final class RaftNetwork {
 
     public void close() {
         closed = true;
+    }
+
+    /** Null while the shard's log is closed. */
+    public @Nullable RaftMember member(ShardId shard) {
+        return members.get(shard);
+    }
+
+    public List<RaftMember> members() {
+        return List.copyOf(members.values());
     }
 
     /** The size of the entries that this node's leaders must commit next. They share its connections, so each may wait for all. */
@@ -72,6 +84,10 @@ public final class RaftNetwork {
     /** One member's share of the memory. A follower that lags does so in all its shards at once. */
     long memberBytes() {
         return memberBytes;
+    }
+
+    Fellows fellows() {
+        return fellows;
     }
 
     void join(RaftMember member) {
@@ -126,7 +142,7 @@ public final class RaftNetwork {
         if (!closed) {
             loop.schedule(TICK_MS, this::tick);
             boolean heartbeat = ++ticks % HEARTBEAT_TICKS == 0;
-            List.copyOf(members.values()).forEach(member -> member.tick(heartbeat));
+            members().forEach(member -> member.tick(heartbeat));
             flush();
         }
     }

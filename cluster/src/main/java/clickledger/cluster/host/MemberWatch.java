@@ -115,7 +115,8 @@ final class MemberWatch {
         if (known != null && services.nowMs() - known.atMs() > 2 * SECOND_MS) {
             admission = null;
         } else if ((run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex()))
-                && !run.awaitsFiles()) {
+                && !run.awaitsFiles()
+                && !member.isInDoubt()) {
             admission = null;
             run.setCaughtUp();
             keeper.trust.caughtUp();

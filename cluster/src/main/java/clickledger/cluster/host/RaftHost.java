@@ -109,6 +109,7 @@ public final class RaftHost implements ReplicaHost {
                 new RaftNetwork(
                         machine.loop(),
                         transport,
+                        new Inquiries(machine.loop(), transport, peers),
                         Runtime.getRuntime().maxMemory() / 8,
                         config.spec().allShards().size()),
                 identity,
@@ -214,6 +215,7 @@ public final class RaftHost implements ReplicaHost {
         FileSource.serve(services.files(), keepers::get);
         revival.serve();
         services.quarantine().serve(services.transport());
+        new Doubts(services).serve();
         services.transport()
                 .serve(
                         ForkWatch.Ask.class,

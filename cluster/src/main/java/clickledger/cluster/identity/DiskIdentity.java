@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives out this node's logs, and decides which of them may be believed. Raft is safe only if a voter never forgets, so each
- * log's progress is also marked in two other places: beside the configuration, and at the other nodes. Its methods are for the
+ * log's progress is also marked in two other places: beside the configuration, and at the other nodes. Those may be old or
+ * away too, so a log is proven only by its {@link BootMarks boot mark}. Its methods are for the
  * node's loop, unless they are static.
  */
 public final class DiskIdentity {
@@ -43,6 +44,7 @@ public final class DiskIdentity {
     private final DiskLabel label;
     private final MarkFile marks;
     private final MarkFile peerMarks;
+    private final BootMarks bootMarks;
     private final Founding founding;
     private final Vouching vouching;
     private final int segmentBytes;
@@ -60,9 +62,17 @@ public final class DiskIdentity {
         this.machine = machine;
         segmentBytes = machine.logSegmentBytes();
         loop = machine.loop();
-        label = DiskLabel.readOrCreate(config, machine.data(), randomId(machine));
+        long newDiskId = randomId(machine);
+        label = DiskLabel.readOrCreate(config, machine.data(), newDiskId);
         marks = new MarkFile(machine.config(), MarkFile.OWN);
         peerMarks = new MarkFile(machine.config(), MarkFile.PEERS);
+        bootMarks = new BootMarks(machine.boot());
+        if (label.diskId() == newDiskId) {
+            // Now and not when it founds, since an image of the blank disk would found with the same id again.
+            for (ShardId shard : config.spec().allShards()) {
+                bootMarks.begin(shard, new MemberId(label.node(), newDiskId));
+            }
+        }
         founding = new Founding(
                 machine,
                 transport,
@@ -131,7 +141,8 @@ public final class DiskIdentity {
             replicas.values().forEach(logs -> pending.add(logs.close()));
             closed = CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
                     .thenCompose(_ -> ReplicaLogs.blocking(loop, () -> {
-                        try (marks) {
+                        try (marks;
+                                bootMarks) {
                             peerMarks.close();
                         }
                     }))
@@ -212,7 +223,8 @@ public final class DiskIdentity {
     }
 
     private ShardLogs stored(ShardId shard) {
-        return new ShardLogs(machine.data(), marks, label.node(), shard, damage -> damagedLogs.put(shard, damage));
+        return new ShardLogs(
+                machine.data(), marks, bootMarks, label.node(), shard, damage -> damagedLogs.put(shard, damage));
     }
 
     private void keepUp() {

@@ -2,11 +2,11 @@ package clickledger.cluster.identity;
 
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.PhysicalLog;
-import clickledger.cluster.log.RecoveredLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -25,17 +25,25 @@ final class OpenLog implements PhysicalLog.Witnesses {
     private LongConsumer onMissed = _ -> {};
     private boolean closed;
 
-    OpenLog(ShardLogs stored, RecoveredLog recovered, Vouching vouching, Machine machine, int segmentBytes) {
+    OpenLog(ShardLogs stored, ShardLogs.Opened opened, Vouching vouching, Machine machine, int segmentBytes) {
         this.stored = stored;
         this.vouching = vouching;
-        self = recovered.self();
+        self = opened.log().self();
         run = DiskIdentity.randomId(machine);
-        log = new PhysicalLog(recovered, run, machine.loop(), this, segmentBytes);
+        log = new PhysicalLog(opened.log(), opened.proven(), run, machine.loop(), this, segmentBytes);
     }
 
     @Override
-    public void mark(Mark mark) throws IOException {
+    public void mark(Mark mark, boolean proven) throws IOException {
         stored.mark(self, mark);
+        if (proven) {
+            stored.bootMarks().write(stored.shard(), self, mark);
+        }
+    }
+
+    @Override
+    public List<Long> undeletedIncarnations() {
+        return stored.undeletedIncarnations();
     }
 
     /** A log that some node has contradicted has failed, and no longer asks. */

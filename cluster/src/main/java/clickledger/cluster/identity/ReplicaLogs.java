@@ -63,7 +63,7 @@ final class ReplicaLogs {
                     current = opened;
                     isStuck = false;
                     vouching.add(opened);
-                    if (!recovered.namesSelf()) {
+                    if (!recovered.log().namesSelf()) {
                         lookBack(opened, checkpoint, FIRST_LOOK_BACK_MS);
                     } else {
                         opened.onMissed(incarnation -> lookFor(incarnation, opened, checkpoint));

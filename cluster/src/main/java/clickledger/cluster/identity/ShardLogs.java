@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * The logs that this disk has of one shard: the current one, and those that were set aside. The methods that throw wait for
  * the disk, and need one caller at a time. A crash at any step leaves work that the next call does.
  */
-record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<String> onDamage) {
+record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, ShardId shard, Consumer<String> onDamage) {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLogs.class);
 
     /** A disk that keeps failing must not fill up with them. */
@@ -29,6 +29,9 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
 
     /** In place of a node, for the mark of a log that was disowned. */
     private static final int NOBODY = 0;
+
+    /** @param proven whether the log is known to have forgotten nothing */
+    record Opened(RecoveredLog log, boolean proven) {}
 
     /** Whether it has a log, or had one and has not deleted it and the replica's files. */
     boolean isExpected() throws IOException {
@@ -50,7 +53,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
      * @param newIncarnation for the case that there is none
      * @param isStuck whether the newcomer has waited in vain. Otherwise one that a leader has taken up stays, since it may be a voter by now
      */
-    RecoveredLog open(Base checkpoint, long newIncarnation, boolean isStuck) throws IOException {
+    Opened open(Base checkpoint, long newIncarnation, boolean isStuck) throws IOException {
         RecoveredLog log = believeOrRetire(checkpoint, nextRetiredPath());
         boolean stays = log != null && (log.namesSelf() || (log.hasBeenLed() && !isStuck));
         Optional<String> voter = stays ? Optional.empty() : findRetiredVoter(checkpoint);
@@ -72,13 +75,22 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
         }
         if (log == null) {
             LOG.info("{} has no log to go on with, and joins as a newcomer", shard);
-            current().create(new MemberId(node, newIncarnation), Base.EMPTY);
+            MemberId self = new MemberId(node, newIncarnation);
+            bootMarks.begin(shard, self);
+            current().create(self, Base.EMPTY);
             log = current().recover(checkpoint);
         }
         log.sync();
         mark(log.self(), log.runs().mark());
         marks.sync();
-        return log;
+        return new Opened(log, bootMarks.admit(shard, log));
+    }
+
+    List<Long> undeletedIncarnations() {
+        return marks.notes(shard).stream()
+                .filter(note -> note.key().node() == node && !note.deleted())
+                .map(note -> note.key().log())
+                .toList();
     }
 
     /** The path of a log that was set aside, though it is a voter's, sound and believed. The latest comes first. */

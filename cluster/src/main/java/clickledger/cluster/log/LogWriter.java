@@ -39,6 +39,7 @@ final class LogWriter implements Closeable {
 
     void write(Write write) throws IOException {
         switch (write) {
+            case Write.Proven _ -> {}
             case Write.Ballot ballot -> append(new LogRecord.Ballot(ballot));
             case Write.Reset(Base base) -> append(new LogRecord.Reset(base));
             case Write.Entries(long firstIndex, List<Entry> entries) -> {

@@ -37,7 +37,12 @@ public final class PhysicalLog implements RaftLog {
     /** Those who remember how far the log has come. */
     public interface Witnesses {
         /** Called off the loop, after each sync and before anyone else hears of it. */
-        void mark(Mark mark) throws IOException;
+        void mark(Mark mark, boolean proven) throws IOException;
+
+        /** See {@link RaftLog#undeletedIncarnations}. */
+        default List<Long> undeletedIncarnations() {
+            return List.of();
+        }
 
         boolean isVouchedForBy(int node);
 
@@ -85,6 +90,7 @@ public final class PhysicalLog implements RaftLog {
     private @Nullable Consumer<Throwable> onFailure;
     private @Nullable Throwable failure;
     private boolean busy;
+    private volatile boolean proven;
     private CompletableFuture<?> deleted = CompletableFuture.completedFuture(Done.DONE);
     private @Nullable CompletableFuture<Done> closed;
 
@@ -92,15 +98,18 @@ public final class PhysicalLog implements RaftLog {
      * Begins a run.
      *
      * @param recovered synced, marked and believed
+     * @param proven whether it covers its boot mark
      * @param run random
      */
-    public PhysicalLog(RecoveredLog recovered, long run, NodeLoop loop, Witnesses witnesses, int segmentBytes) {
+    public PhysicalLog(
+            RecoveredLog recovered, boolean proven, long run, NodeLoop loop, Witnesses witnesses, int segmentBytes) {
         this.loop = loop;
         this.witnesses = witnesses;
         folder = recovered.folder;
         state = recovered.state;
         self = state.self;
         writer = new LogWriter(folder, state, run, segmentBytes, recovered.laterDamage::complete);
+        this.proven = proven;
         stored = recovered.stored();
         segments = List.copyOf(state.segments);
         runs = state.runs();
@@ -128,6 +137,16 @@ public final class PhysicalLog implements RaftLog {
     @Override
     public void missed(long incarnation) {
         witnesses.missed(incarnation);
+    }
+
+    @Override
+    public boolean isProven() {
+        return proven;
+    }
+
+    @Override
+    public List<Long> undeletedIncarnations() {
+        return witnesses.undeletedIncarnations();
     }
 
     /** What is synced and marked. */
@@ -159,7 +178,7 @@ public final class PhysicalLog implements RaftLog {
     @Override
     public void write(Write write) {
         switch (write) {
-            case Write.Ballot _ -> {}
+            case Write.Ballot _, Write.Proven _ -> {}
             case Write.Entries entries -> noteVoters(entries.entries());
             case Write.Reset(Base base) -> {
                 baseIndex = base.index();
@@ -277,17 +296,20 @@ public final class PhysicalLog implements RaftLog {
     private Batch writeBatch() throws IOException {
         int changes = waiting.size();
         int writes = 0;
+        boolean proves = proven;
         for (int i = 0; i < changes; i++) {
             switch (waiting.remove()) {
                 case Trimmed(Base base) -> writer.trim(base);
                 case Written(Write write) -> {
                     writer.write(write);
                     writes++;
+                    proves |= write instanceof Write.Proven;
                 }
             }
         }
         writer.sync();
-        witnesses.mark(state.runs().mark());
+        witnesses.mark(state.runs().mark(), proves);
+        proven = proves;
         List<Segment> obsolete = state.takeObsolete();
         return new Batch(changes, writes, state.runs(), List.copyOf(state.segments), obsolete);
     }

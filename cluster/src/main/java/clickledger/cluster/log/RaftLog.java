@@ -5,6 +5,7 @@ import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import clickledger.raft.Stored;
 import clickledger.raft.Write;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +33,12 @@ public interface RaftLog {
 
     /** For how long the oldest write that is not durable has waited, or zero. */
     long unsyncedForMs();
+
+    /** Whether it has a boot mark, from its start or since a {@link Write.Proven}. For any thread. */
+    boolean isProven();
+
+    /** Those of this shard that this machine has run, but for the logs that it has deleted on purpose. */
+    List<Long> undeletedIncarnations();
 
     /** Whether Raft messages may go to that node and come from it: it has returned its mark for this log, and that is covered. */
     boolean isVouchedForBy(int node);

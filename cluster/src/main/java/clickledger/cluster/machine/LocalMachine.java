@@ -22,15 +22,17 @@ import org.slf4j.LoggerFactory;
 public final class LocalMachine implements Machine, AutoCloseable {
     private final Disk data;
     private final Disk config;
+    private final Disk boot;
     private final InstantSource wallClock;
     private final RandomGenerator random = new SecureRandom();
     private final Workers workers = Workers.create();
     private final EventLoopGroup peerThreads;
     private final NodeLoop loop;
 
-    public LocalMachine(Path dataDir, Path configDir, InstantSource wallClock) {
+    public LocalMachine(Path dataDir, Path configDir, Path bootDir, InstantSource wallClock) {
         data = new LocalDisk(dataDir);
         config = new LocalDisk(configDir);
+        boot = new LocalDisk(bootDir);
         this.wallClock = wallClock;
         // Few, so that messages which arrive together are read in one wake-up.
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
@@ -47,6 +49,11 @@ public final class LocalMachine implements Machine, AutoCloseable {
     @Override
     public Disk config() {
         return config;
+    }
+
+    @Override
+    public Disk boot() {
+        return boot;
     }
 
     @Override

@@ -16,6 +16,9 @@ public interface Machine {
     /** The configuration folder, which outlives the data disk and vouches for it. */
     Disk config();
 
+    /** A folder that outlives the process, but no reboot, and that no copy of the machine's disks has. */
+    Disk boot();
+
     /** Only whole segments of a log are trimmed, so a simulated machine's are small. */
     default int logSegmentBytes() {
         return 8 << 20;

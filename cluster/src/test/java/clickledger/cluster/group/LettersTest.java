@@ -19,7 +19,8 @@ class LettersTest {
     private static final String VERSION_1 = """
         02040dd8040608020202040602040dd80406080208040202040dd8040608020a060c0e02040dd80406080210080002040dd80406
         0802120a14160418021a0402020902040c1c02040dd8040608021e0c202202040dd804060802240e26282a02040dd8040608022c
-        102e3002040dd8040608023212343602040dd80406080238143a02040dd8040608023c16""";
+        102e3002040dd8040608023212343602040dd80406080238143a02040dd8040608023c16
+        02040dd8040608023e12010102040dd804060802401401""";
 
     private final Voters joint = new Voters(List.of(new MemberId(1, -5)), List.of(new MemberId(2, 6)));
     private final List<Message> messages = List.of(
@@ -38,7 +39,9 @@ class LettersTest {
             new Message.Trimmed(22, 23, 24),
             new Message.Heartbeat(25, 26, 27),
             new Message.Heard(28, 29),
-            new Message.TakeOver(30));
+            new Message.TakeOver(30),
+            new Message.Recheck(31),
+            new Message.Rechecked(32));
 
     @Test
     void indexesPastThoseOfAnIntArriveWhole() {
@@ -46,6 +49,8 @@ class LettersTest {
         List<Letter> letters = Stream.<Message>of(
                         new Message.PreVote(far, far, far),
                         new Message.Vote(far, far, far),
+                        new Message.Recheck(far),
+                        new Message.Rechecked(far),
                         new Message.Append(far, far, far, List.of(new Entry.Change(far, joint)), far),
                         new Message.Appended(far, far, far),
                         new Message.Rejected(far, far, far, far),

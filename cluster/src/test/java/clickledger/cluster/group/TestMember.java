@@ -15,20 +15,21 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
+import clickledger.raft.Testimony;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A member with its real log and network, on a loop that it shares with its fellows. It applies each entry at once. */
-final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine {
+final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, StateMachine {
     static final long MEMORY_BYTES = 1 << 20;
     private static final int SHARDS = 25;
 
@@ -59,17 +60,13 @@ final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine
         Machine machine = (Machine) Proxy.newProxyInstance(
                 Machine.class.getClassLoader(),
                 new Class<?>[] {Machine.class},
-                (_, method, _) -> switch (method.getName()) {
-                    case "loop" -> loop;
-                    case "wallClock" -> InstantSource.fixed(Instant.ofEpochMilli(1));
-                    default -> random;
-                });
-        PhysicalLog log = new PhysicalLog(recovered, 1, stalling, this, 1 << 16);
+                (_, method, _) -> method.getName().equals("loop") ? loop : random);
+        PhysicalLog log = new PhysicalLog(recovered, true, 1, stalling, this, 1 << 16);
         raft = new RaftMember(
                 ShardId.click(0),
                 log,
                 machine,
-                new RaftNetwork(loop, this, SHARDS * MEMORY_BYTES, SHARDS),
+                new RaftNetwork(loop, this, this, SHARDS * MEMORY_BYTES, SHARDS),
                 _ -> CompletableFuture.completedFuture(Done.DONE));
         raft.attach(this);
     }
@@ -113,7 +110,17 @@ final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine
     }
 
     @Override
-    public void mark(Mark mark) {}
+    public void mark(Mark mark, boolean proven) {}
+
+    @Override
+    public int inquire(RaftMember asker, long fence, Consumer<Testimony> answers) {
+        throw new AssertionError(id + " is proven");
+    }
+
+    @Override
+    public OptionalLong clusterTimeMs() {
+        return OptionalLong.of(1);
+    }
 
     @Override
     public void heard(MemberId member, Mark mark) {}

@@ -259,6 +259,7 @@ final class TestCluster implements AutoCloseable {
                 machine = new LocalMachine(
                         config.dataDir(),
                         config.configDir(),
+                        home.resolve("boot"),
                         () -> Instant.now().plusMillis(clockOffsetMs));
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));

@@ -130,6 +130,7 @@ public final class Rig {
         public final int id;
         public final SimulatedDisk data = new SimulatedDisk(random);
         public final SimulatedDisk config = new SimulatedDisk(random);
+        SimulatedDisk boot = new SimulatedDisk(random);
         public DiskIdentity identity;
         public RaftLog log;
         public Stored stored;
@@ -176,6 +177,7 @@ public final class Rig {
         }
 
         void cutPower() {
+            boot = new SimulatedDisk(random);
             kill();
             for (SimulatedDisk disk : List.of(data, config)) {
                 disk.cutPower();
@@ -294,6 +296,11 @@ public final class Rig {
         @Override
         public Disk config() {
             return node.config;
+        }
+
+        @Override
+        public Disk boot() {
+            return node.boot;
         }
 
         @Override

@@ -33,7 +33,7 @@ final class TestLog implements PhysicalLog.Witnesses {
         }
         RecoveredLog recovered = folder.recover(checkpoint);
         recovered.sync();
-        log = new PhysicalLog(recovered, run, loop, this, segmentBytes);
+        log = new PhysicalLog(recovered, true, run, loop, this, segmentBytes);
         stored = log.takeStored();
         log.start(count -> synced = count, cause -> failure = cause);
     }
@@ -82,7 +82,7 @@ final class TestLog implements PhysicalLog.Witnesses {
     }
 
     @Override
-    public void mark(Mark next) {
+    public void mark(Mark next, boolean proven) {
         mark = next;
     }
 

@@ -31,7 +31,7 @@ class HungColdDiskTest {
         Path pipe = root.resolve("old.crc-00000000");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        try (LocalMachine machine = new LocalMachine(root, root, InstantSource.system())) {
+        try (LocalMachine machine = new LocalMachine(root, root, root, InstantSource.system())) {
             Disk.Store files = machine.data().openStore("files");
             Files.createSymbolicLink(root.resolve("files/old"), pipe);
             Files.write(root.resolve("files/new"), new byte[] {7});

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class LocalMachineTest {
     @Test
     void workThatGetsNoThreadFailsAsAnyOtherDoes() {
-        try (LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system())) {
+        try (LocalMachine machine =
+                new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system())) {
             NodeLoop loop = new LocalMachine.OnEventLoop(machine.peerThreads().next(), _ -> {
                 throw new OutOfMemoryError("unable to create native thread");
             });

@@ -32,7 +32,7 @@ class RosterCopyTest {
         RosterCopy.write(folder, Roster.forNewNode(3, seats));
         Settings settings = new Settings(Map.of("node.id", node, "node.generation", generation), Setting.OF_NODE);
 
-        try (LocalMachine machine = new LocalMachine(folder, folder, InstantSource.system())) {
+        try (LocalMachine machine = new LocalMachine(folder, folder, folder, InstantSource.system())) {
             RosterCopy copy = new RosterCopy(new NodeConfig(folder, CLUSTER, settings), machine);
 
             assertThat(copy.assigned().isDone()).isEqualTo(starts);

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class DeadlinesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
+    private final LocalMachine machine =
+            new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system());
     private final Deadlines deadlines = new Deadlines(machine.loop());
 
     @AfterEach

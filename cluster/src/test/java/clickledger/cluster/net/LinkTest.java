@@ -33,7 +33,8 @@ class LinkTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
-    private final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
+    private final LocalMachine machine =
+            new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system());
     private final List<Member> members = List.of(new Member(1, "", "", ""), new Member(2, "", "", ""));
     private final PeerTransport callee = new PeerTransport(2, "test", new Directory(2, 0, members), null, machine);
     private final List<Socket> accepted = new CopyOnWriteArrayList<>();

@@ -200,7 +200,8 @@ class RouterTest {
     }
 
     private final class TestNode implements ReplicaHost {
-        final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
+        final LocalMachine machine =
+                new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system());
         final PeerTransport transport;
         final Peers peers;
         final Router router;

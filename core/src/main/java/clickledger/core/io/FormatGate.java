@@ -6,6 +6,8 @@ package clickledger.core.io;
  */
 public enum FormatGate {
     // Consensus
+    /** A member in doubt asks for a testimony in one request. Otherwise it pieces one together from older ones. */
+    TESTIMONY(3),
 
     // A replica's life
     /** The requests about rows that are set aside. */

@@ -15,6 +15,10 @@ public final class Disk {
     private History log;
     private Base checkpoint;
     private long syncedWrites;
+    private boolean bootMark = true;
+
+    /** All that is durable, which the boot mark is not. */
+    public record Image(Write.Ballot ballot, History log, Base checkpoint) {}
 
     public Disk(Stored stored) {
         ballot = stored.ballot();
@@ -42,6 +46,22 @@ public final class Disk {
     /** Deletes what the checkpoint covers. Only for a member that is down. */
     public void compact() {
         log = history().copy();
+    }
+
+    public boolean hasBootMark() {
+        return bootMark;
+    }
+
+    public Image image() {
+        return new Image(ballot, log.copy(), checkpoint);
+    }
+
+    /** Only for a member that is down. */
+    public void bootFrom(Image image) {
+        ballot = image.ballot();
+        log = image.log().copy();
+        checkpoint = image.checkpoint();
+        bootMark = false;
     }
 
     void write(Write write) {
@@ -79,6 +99,7 @@ public final class Disk {
 
     private void apply(Write write) {
         switch (write) {
+            case Write.Proven _ -> bootMark = true;
             case Write.Ballot next -> ballot = next;
             case Write.Reset(Base base) -> log = new History(base, new ArrayList<>());
             case Write.Entries(long firstIndex, List<Entry> entries) -> {

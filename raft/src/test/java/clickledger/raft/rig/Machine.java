@@ -2,6 +2,7 @@ package clickledger.raft.rig;
 
 import clickledger.raft.Base;
 import clickledger.raft.Effects;
+import clickledger.raft.Inquiry;
 import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
@@ -21,6 +22,11 @@ public final class Machine {
 
         void wrote(Machine machine, Write write);
 
+        /** Sends a copy to each other machine, and gives their number. */
+        default int inquired(Question question) {
+            throw new AssertionError(question.asker() + " has no reason for doubt");
+        }
+
         /** Follows each call of the member. */
         void stepped(Machine machine);
 
@@ -34,6 +40,7 @@ public final class Machine {
     private Raft raft;
     private Leader latestLead;
     private long wantedCheckpoint = -1;
+    private long run;
 
     public Machine(MemberId id, Stored stored, Tuning tuning, World world) {
         this.id = id;
@@ -72,7 +79,8 @@ public final class Machine {
     }
 
     public void start() {
-        raft = new Raft(id, disk.stored(), tuning, new Wiring());
+        run += disk.hasBootMark() ? 0 : 1;
+        raft = new Raft(id, disk.stored(), disk.hasBootMark(), tuning, new Wiring());
         restore();
     }
 
@@ -94,7 +102,7 @@ public final class Machine {
     }
 
     public void receive(Letter letter) {
-        call(member -> member.receive(letter.from(), letter.message()));
+        call(member -> member.receive(letter.from(), letter.run(), letter.message()));
     }
 
     public void sync() {
@@ -162,7 +170,12 @@ public final class Machine {
     private final class Wiring implements Effects {
         @Override
         public void send(MemberId to, Message message) {
-            world.sent(Machine.this, new Letter(id, to, message));
+            world.sent(Machine.this, new Letter(id, to, message, run));
+        }
+
+        @Override
+        public int inquire(Inquiry inquiry) {
+            return world.inquired(new Question(Machine.this, raft, inquiry));
         }
 
         @Override

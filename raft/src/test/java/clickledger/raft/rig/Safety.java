@@ -110,7 +110,10 @@ public final class Safety {
     /** All machines could lose power now, and any of them could then stand. This saves waiting for that to happen. */
     private void checkDisks() {
         Map<MemberId, History> disks = new HashMap<>();
-        machines.forEach(machine -> disks.put(machine.id(), machine.disk().history()));
+        // One in doubt would first have to find its floor.
+        machines.stream()
+                .filter(machine -> machine.disk().hasBootMark())
+                .forEach(machine -> disks.put(machine.id(), machine.disk().history()));
         long last = committed.lastIndex();
         require(!couldBeLost(last, committed.term(last), disks), "a power cut could lose a committed entry", last);
     }

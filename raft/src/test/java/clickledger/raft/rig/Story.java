@@ -43,6 +43,7 @@ public final class Story {
 
     private final List<Machine> machines = new ArrayList<>();
     private final List<Letter> mail = new ArrayList<>();
+    private final List<Question> questions = new ArrayList<>();
     private final Machine.World world = new Watch();
     private final Tuning tuning;
     private final Base founding;
@@ -185,6 +186,13 @@ public final class Story {
             }
         }
         roundTrip(candidate, voters);
+        if (mail.stream().anyMatch(it -> it.message() instanceof Message.Recheck)) {
+            List<Letter> rechecks = Stream.of(voters)
+                    .flatMap(voter -> intercept(candidate, voter).stream())
+                    .toList();
+            deliver(rechecks);
+            Stream.of(voters).forEach(voter -> deliver(voter, candidate));
+        }
     }
 
     /** It wins, and these have its whole log and know that it is committed. All other mail is lost. */
@@ -192,6 +200,64 @@ public final class Story {
         campaign(candidate, voters);
         assertThat(candidate.leads()).as("%s leads", candidate).isTrue();
         spread(candidate, voters);
+    }
+
+    // Doubt.
+
+    public void putBack(Machine member, Disk.Image image) {
+        member.crash();
+        member.disk().bootFrom(image);
+        member.start();
+    }
+
+    public void reboot(Machine member) {
+        putBack(member, member.disk().image());
+    }
+
+    /** Time passes for a member in doubt until it asks. */
+    public Question question(Machine asker) {
+        questions.clear();
+        tickUntil(asker, () -> !questions.isEmpty());
+        return questions.getLast();
+    }
+
+    /** Each gets the question, and syncs. A leader answers only once its heartbeats have been. */
+    public void answer(Question question, Machine... witnesses) {
+        for (Machine witness : witnesses) {
+            if (!witness.equals(question.asker())) {
+                List<Long> lost = machines.stream()
+                        .map(Machine::id)
+                        .filter(id -> id.node() == witness.id().node())
+                        .map(MemberId::incarnation)
+                        .toList();
+                witness.call(member -> member.testify(question.inquiry().fence(), lost, question::answer));
+                witness.sync();
+            }
+        }
+    }
+
+    /** These answer all its questions, for as long as several surveys take. */
+    public void inquire(Machine asker, Machine... witnesses) {
+        questions.clear();
+        for (int ticks = 0; ticks < 5 * ELECTION_TICKS && !asker.disk().hasBootMark(); ticks++) {
+            asker.tick();
+            while (!questions.isEmpty()) {
+                answer(questions.removeFirst(), witnesses);
+            }
+            asker.sync();
+        }
+    }
+
+    /** Likewise, and that is enough. */
+    public void prove(Machine asker, Machine... witnesses) {
+        inquire(asker, witnesses);
+        assertThat(asker.disk().hasBootMark()).as("%s is proven", asker).isTrue();
+    }
+
+    public void proveByLeader(Machine asker, Machine leader, Machine... followers) {
+        answer(question(asker), leader);
+        roundTrip(leader, followers);
+        prove(asker);
     }
 
     // Requests.
@@ -291,6 +357,12 @@ public final class Story {
 
         @Override
         public void wrote(Machine machine, Write write) {}
+
+        @Override
+        public int inquired(Question question) {
+            questions.add(question);
+            return machines.size() - 1;
+        }
 
         @Override
         public void stepped(Machine machine) {

@@ -81,7 +81,7 @@ final class Clients {
         List<MemberId> next = new ArrayList<>(host.machine.log().voters().current());
         MemberId newcomer = world.any(world.hosts).id();
         if (next.isEmpty() || next.contains(newcomer) || world.random.nextBoolean()) {
-            next = someMembers(1);
+            next = someMembers(world.putsBack ? 2 : 1);
         } else {
             next.set(world.random.nextInt(next.size()), newcomer);
         }

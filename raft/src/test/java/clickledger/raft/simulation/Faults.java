@@ -43,6 +43,9 @@ final class Faults {
     Faults(Simulation world) {
         this.world = world;
         kinds = someOf(Kind.values());
+        if (world.putsBack) {
+            kinds.add(Kind.RESTART);
+        }
         moments = someOf(Moment.values());
         longestTicks = world.any(List.of(10, 30, 60, 120));
     }
@@ -136,6 +139,9 @@ final class Faults {
                 ? 0
                 : world.random.nextInt(host.machine.disk().unsyncedWrites() + 1);
         host.machine.crash(kept, world.random.nextInt(-2, 3));
+        if (world.putsBack) {
+            world.images.afterCrash(host);
+        }
         host.downUntil = until;
         host.syncingWrites = 0;
     }

@@ -16,7 +16,9 @@ import java.util.stream.Stream;
 final class Network {
     private static final int LATEST_TICKS = 80;
 
-    private record Posted(int due, long number, Letter letter) {}
+    private record Posted(int due, long number, Parcel parcel) {}
+
+    private record Parcel(MemberId from, MemberId to, Object content, Runnable arrival) {}
 
     private final Simulation world;
     private final PriorityQueue<Posted> posted =
@@ -56,14 +58,33 @@ final class Network {
     }
 
     void post(Letter letter) {
+        if (world.faults.isStormy()) {
+            latest.computeIfAbsent(letter.to(), _ -> new LinkedHashMap<>())
+                    .put(letter.message().getClass(), letter);
+        }
+        send(wrap(letter), laggards.contains(letter.message().getClass()));
+    }
+
+    /** Likewise, what is no letter. */
+    void carry(Host from, Host to, Object content, Runnable arrival) {
+        send(new Parcel(from.id(), to.id(), List.of(from.id(), to.id(), content), arrival), false);
+    }
+
+    private Parcel wrap(Letter letter) {
+        return new Parcel(
+                letter.from(),
+                letter.to(),
+                letter,
+                () -> world.host(letter.to()).machine.receive(letter));
+    }
+
+    private void send(Parcel letter, boolean lags) {
         if (!world.faults.isStormy()) {
             post(letter, world.now);
             return;
         }
-        latest.computeIfAbsent(letter.to(), _ -> new LinkedHashMap<>())
-                .put(letter.message().getClass(), letter);
         Weather weather = world.weather;
-        if (laggards.contains(letter.message().getClass()) && world.chance(0.7)) {
+        if (lags && world.chance(0.7)) {
             post(letter, world.now + world.random.nextInt(3 * weather.tuning().electionTicks()));
             return;
         }
@@ -79,16 +100,16 @@ final class Network {
     void echo(Host host) {
         latest.getOrDefault(host.id(), Map.of()).values().stream()
                 .filter(_ -> world.random.nextBoolean())
-                .forEach(letter -> post(letter, world.now));
+                .forEach(letter -> post(wrap(letter), world.now));
     }
 
     void deliver() {
         for (int count = 0; !posted.isEmpty() && posted.peek().due() <= world.now; count++) {
             if (count > 100_000) {
                 throw new AssertionError("members answer each other without end: "
-                        + posted.peek().letter());
+                        + posted.peek().parcel().content());
             }
-            Letter letter = posted.remove().letter();
+            Parcel letter = posted.remove().parcel();
             Host to = world.host(letter.to());
             int mended = cutUntil[place(letter.from())][place(letter.to())];
             if (world.now < mended) {
@@ -98,8 +119,8 @@ final class Network {
             } else if (world.now < to.pausedUntil) {
                 post(letter, to.pausedUntil);
             } else {
-                world.note(letter);
-                to.machine.receive(letter);
+                world.note(letter.content());
+                letter.arrival().run();
                 world.faults.springAmbush();
             }
         }
@@ -109,7 +130,7 @@ final class Network {
         return world.random.nextInt(1 + (late ? world.random.nextInt(LATEST_TICKS) : world.weather.delayTicks()));
     }
 
-    private void post(Letter letter, int due) {
+    private void post(Parcel letter, int due) {
         posted.add(new Posted(due, letters++, letter));
     }
 

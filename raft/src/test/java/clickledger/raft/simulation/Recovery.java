@@ -3,6 +3,7 @@ package clickledger.raft.simulation;
 import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
+import clickledger.raft.Raft;
 import clickledger.raft.Voters;
 import clickledger.raft.rig.History;
 import clickledger.raft.rig.Safety;
@@ -56,6 +57,14 @@ final class Recovery {
             host.pausedUntil = 0;
             host.stalledUntil = 0;
             host.syncTicks = world.random.nextInt(syncTicks / 2, syncTicks + 1);
+        }
+        if (world.images.haveBeenUsed()) {
+            // A leader sends nothing twice that was acknowledged. A real host swaps a follower that its leader knows to
+            // be old.
+            world.hosts.forEach(host -> host.machine.call(Raft::stepDown));
+        }
+        if (world.hosts.stream().anyMatch(host -> !host.machine.disk().hasBootMark())) {
+            return;
         }
         List<Host> doomed = new ArrayList<>(world.hosts);
         Collections.shuffle(doomed, world.random);

@@ -16,14 +16,16 @@ final class Schedules {
     final LongAdder commits = new LongAdder();
     final LongAdder reads = new LongAdder();
 
+    private final boolean putsBack;
     private final boolean checksManners;
     private final Consumer<Object> trace;
     private volatile long end;
     private AssertionError failure;
 
-    Schedules(boolean checksManners, Consumer<Object> trace) {
+    Schedules(boolean putsBack, boolean checksManners, Consumer<Object> trace) {
         this.checksManners = checksManners;
         this.trace = trace;
+        this.putsBack = putsBack;
     }
 
     void run(long firstSeed, long count, int threads) throws InterruptedException, ExecutionException {
@@ -47,7 +49,7 @@ final class Schedules {
     }
 
     private void run(long seed) {
-        Simulation simulation = new Simulation(seed, checksManners, trace);
+        Simulation simulation = new Simulation(seed, putsBack, checksManners, trace);
         try {
             simulation.run();
         } catch (AssertionError | RuntimeException e) {

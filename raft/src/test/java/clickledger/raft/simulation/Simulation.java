@@ -4,10 +4,12 @@ import clickledger.raft.Base;
 import clickledger.raft.Leader;
 import clickledger.raft.MemberId;
 import clickledger.raft.Stored;
+import clickledger.raft.Testimony;
 import clickledger.raft.Write;
 import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Manners;
+import clickledger.raft.rig.Question;
 import clickledger.raft.rig.Safety;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +29,8 @@ final class Simulation implements Machine.World {
     final Network network;
     final Faults faults;
     final Clients clients;
+    final Images images = new Images(this);
+    final boolean putsBack;
     int now;
 
     private final boolean checksManners;
@@ -55,9 +59,10 @@ final class Simulation implements Machine.World {
     }
 
     /** @param checksManners false to wait for the harm that a bad message does */
-    Simulation(long seed, boolean checksManners, Consumer<Object> trace) {
+    Simulation(long seed, boolean putsBack, boolean checksManners, Consumer<Object> trace) {
         this.checksManners = checksManners;
         this.trace = trace;
+        this.putsBack = putsBack;
         random = new SplittableRandom(seed);
         weather = Weather.draw(random);
         // The later members are further incarnations on the founders' nodes.
@@ -95,6 +100,9 @@ final class Simulation implements Machine.World {
         for (Host host : shuffled) {
             startIfDue(host);
             if (isRunning(host)) {
+                if (putsBack && faults.isStormy()) {
+                    images.take(host);
+                }
                 host.machine.tick();
                 if (now % HEARTBEAT_TICKS == 0) {
                     host.machine.tell(Leader::heartbeat);
@@ -143,6 +151,24 @@ final class Simulation implements Machine.World {
     @Override
     public void wrote(Machine machine, Write write) {
         faults.watch(host(machine.id()), write);
+    }
+
+    @Override
+    public int inquired(Question question) {
+        Host asker = host(question.asker().id());
+        for (Host witness : hosts) {
+            if (witness != asker) {
+                Consumer<Testimony> reply =
+                        testimony -> network.carry(witness, asker, testimony, () -> question.answer(testimony));
+                long fence = question.inquiry().fence();
+                network.carry(
+                        asker,
+                        witness,
+                        question.inquiry(),
+                        () -> witness.machine.call(member -> member.testify(fence, List.of(), reply)));
+            }
+        }
+        return hosts.size() - 1;
     }
 
     @Override

@@ -4,6 +4,7 @@ import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.identity.BootFolder;
 import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
@@ -88,7 +89,8 @@ public final class Node implements AutoCloseable {
             FolderMigration.run(config, new LocalDisk(config.configDir()), data);
         }));
         ColdLabel coldLabel = ColdLabel.open(config);
-        LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
+        LocalMachine machine = own(
+                new LocalMachine(config.dataDir(), config.configDir(), BootFolder.of(config), environment.wallClock()));
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
 

@@ -50,6 +50,7 @@ final class Conduct {
         Voters voters = Voters.UNKNOWN;
         boolean settled;
         boolean admitted;
+        boolean trusted;
         long nextLookMs;
     }
 
@@ -147,6 +148,10 @@ final class Conduct {
     }
 
     private void checkVoters(Group group, RaftMember member, Seen seen) {
+        if (node.world().trustsEveryDisk() && !seen.trusted) {
+            seen.trusted = true;
+            program.loop().execute(member::trust);
+        }
         Voters voters = member.log().voters();
         boolean changed = !Objects.equals(voters, seen.voters);
         seen.voters = voters;

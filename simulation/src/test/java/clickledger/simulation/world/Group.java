@@ -3,10 +3,13 @@ package clickledger.simulation.world;
 import clickledger.cluster.group.RaftMember;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import clickledger.raft.Entry;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
+import clickledger.raft.Voters;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One shard, seen from above. It holds the replicas to what consensus promises. */
 public final class Group {
@@ -86,6 +90,29 @@ public final class Group {
                                 && log.voters().isQuorum(voter -> nodes.contains(world.node(voter.node()))));
     }
 
+    /**
+     * Whether the members that run may have to wait for a node or an operator. They need not if each list of the latest log's
+     * voters has a proven majority up, or one more than a majority, or all.
+     */
+    public boolean mayAwaitAWord() {
+        List<RaftMember> up = world.nodes().stream()
+                .flatMap(node -> on(node.id()).raft().stream())
+                .toList();
+        Voters latest = up.stream()
+                .map(member -> member.log().end())
+                .filter(end -> !end.voters().equals(Voters.UNKNOWN))
+                .max(Comparator.comparingLong(Base::term).thenComparingLong(Base::index))
+                .orElse(Base.EMPTY)
+                .voters();
+        return Stream.of(latest.current(), latest.outgoing()).anyMatch(voters -> {
+            List<RaftMember> present =
+                    up.stream().filter(member -> voters.contains(member.self())).toList();
+            long proven = present.stream().filter(member -> !member.isInDoubt()).count();
+            int majority = voters.size() / 2 + 1;
+            return proven < majority && present.size() <= majority && present.size() < voters.size();
+        });
+    }
+
     /** After a history was given up: from here on, the replicas must agree again. */
     public void forgetApplied() {
         applied.clear();
@@ -124,7 +151,8 @@ public final class Group {
                                 + on(node.id())
                                         .raft()
                                         .map(raft -> raft.self()
-                                                + (on(node.id()).serving() ? "" : " not serving") + " in term "
+                                                + (on(node.id()).serving() ? "" : " not serving")
+                                                + (raft.isInDoubt() ? " in doubt" : "") + " in term "
                                                 + raft.status().term() + " of "
                                                 + raft.status().voters().all())
                                         .orElse("none"))

@@ -3,6 +3,8 @@ package clickledger.simulation.world;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.ReplicaReport;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +46,7 @@ public final class Node {
     private final DamageExcuses excuses = new DamageExcuses(this);
     private SimulatedDisk data;
     private SimulatedDisk config;
+    private SimulatedDisk boot = emptyBootFolder();
     private int generation;
     private Node predecessor;
     private Program program;
@@ -130,19 +134,54 @@ public final class Node {
         }
     }
 
-    /** The program dies, or the power fails, which also loses or tears what was not synced. */
+    /** The program dies, or the power fails. */
     public void crash() {
+        if (program != null && scheduler.chance(0.5)) {
+            cutPower();
+        } else {
+            kill();
+        }
+    }
+
+    /** The program dies, and the machine runs on. */
+    public void kill() {
         if (program != null) {
-            boolean powerCut = scheduler.chance(0.5);
-            trace(powerCut ? "loses power" : "crashes");
+            trace("crashes");
             program.kill();
             program = null;
-            if (powerCut) {
-                data.cutPower();
-                config.cutPower();
-                promises.marksMayLag();
-            }
         }
+    }
+
+    /** That also loses or tears what was not synced, and the boot marks are gone. */
+    public void cutPower() {
+        kill();
+        trace("loses power");
+        data.cutPower();
+        config.cutPower();
+        promises.marksMayLag();
+        boot = emptyBootFolder();
+    }
+
+    /** An operator's word that its disk is no old copy, for the shards that wait for one. It must be running. */
+    public void trust() {
+        trace("is trusted");
+        var _ = receive(running -> running.transport().dispatch(id, new Doubts.Word()));
+    }
+
+    /** Whether a log of it has yet to be proven. */
+    public boolean isInDoubt() {
+        return world.groups().stream()
+                .flatMap(group -> new Member(this, group.shard()).raft().stream())
+                .anyMatch(RaftMember::isInDoubt);
+    }
+
+    SimulatedDisk bootFolder() {
+        return boot;
+    }
+
+    /** It has no faults, so it draws nothing. */
+    private static SimulatedDisk emptyBootFolder() {
+        return new SimulatedDisk(new SplittableRandom(0));
     }
 
     /** The test is asked before and after every durable step: a file, a sync, a checkpoint, a proposal or a message. */
@@ -204,6 +243,8 @@ public final class Node {
         predecessor.unmended = unmended;
         predecessor.intact = intact;
         mount(newDisk(), newDisk());
+        predecessor.boot = boot;
+        boot = emptyBootFolder();
         return predecessor;
     }
 

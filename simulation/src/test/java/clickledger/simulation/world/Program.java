@@ -41,6 +41,7 @@ final class Program implements Machine {
     private final Conduct conduct;
     private final clickledger.cluster.machine.Disk data;
     private final clickledger.cluster.machine.Disk config;
+    private final clickledger.cluster.machine.Disk boot;
     private final List<Runnable> deferred = new ArrayList<>();
     private final Set<Replica> openReplicas = new LinkedHashSet<>();
     private final Map<String, SimulatedLoop> replicaLoops = new HashMap<>();
@@ -70,6 +71,7 @@ final class Program implements Machine {
 
         data = SteppingDisk.of(node.dataDisk(), this);
         config = SteppingDisk.of(node.configDisk(), this);
+        boot = SteppingDisk.of(node.bootFolder(), this);
     }
 
     void start(NodeConfig settings) throws IOException {
@@ -89,6 +91,11 @@ final class Program implements Machine {
     @Override
     public clickledger.cluster.machine.Disk config() {
         return config;
+    }
+
+    @Override
+    public clickledger.cluster.machine.Disk boot() {
+        return boot;
     }
 
     @Override

@@ -104,6 +104,14 @@ public final class Promises {
                 .anyMatch(log -> member(log.shard()).map(Promises::incarnation).equals(Optional.of(log)));
     }
 
+    /** Whether every node has had its say on each of its logs, so that none will be set aside for having been put back. */
+    public boolean isVouchedForByAll() {
+        return node.world().groups().stream()
+                .flatMap(group -> member(group.shard()).stream())
+                .allMatch(member -> node.world().nodes().stream()
+                        .allMatch(other -> member.disk().isVouchedForBy(other.id())));
+    }
+
     /** The harm to this file or folder of a shard can read as a torn write. */
     public void mayLoseTail(String path) {
         shortened.add(path.split("/", 2)[0]);
@@ -168,6 +176,10 @@ public final class Promises {
         MarkFile.Key key = new MarkFile.Key(node.id(), group.shard(), old.self().incarnation());
         Set<Integer> witnesses = new HashSet<>();
         for (Node fellow : fellows(group)) {
+            if (fellow.program().isEmpty()) {
+                // It may never have run, and its disk would report the sync to a program that has died.
+                continue;
+            }
             fellow.configDisk().sync(MarkFile.PEERS);
             if (!old.runs()
                     .covers(IdentityFiles.marks(fellow.configDisk(), MarkFile.PEERS)

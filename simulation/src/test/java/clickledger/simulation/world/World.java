@@ -50,6 +50,7 @@ public final class World {
     private Consumer<Node> onEvent = _ -> {};
     private ClusterDefinition definition;
     private NodeService service = (_, _) -> Caller.absent();
+    private boolean trustsEveryDisk;
     private long skippedMs;
     private long skippedAtMs;
 
@@ -94,6 +95,15 @@ public final class World {
 
     List<NodePart> parts() {
         return parts;
+    }
+
+    /** From now on an operator trusts each log as soon as it opens. So a machine that is put back can lose committed entries. */
+    public void trustEveryDisk() {
+        trustsEveryDisk = true;
+    }
+
+    boolean trustsEveryDisk() {
+        return trustsEveryDisk;
     }
 
     public void serveNodeRequests(NodeService with) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin.health;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
@@ -108,6 +109,13 @@ final class Diagnosis {
             case DOWN -> problems.add(node + " is down");
             case CATCHING_UP -> problems.add(node + " is catching up");
             case READY -> {}
+        }
+        Doubts.Report doubts = details.doubts().get(view.member().id());
+        if (doubts != null && !doubts.shards().isEmpty()) {
+            problems.add(node + " can't tell whether its disk is an old copy, so it doesn't vote in "
+                    + listed(doubts.shards()) + "; bring another node back. Or, if you know that it is no copy, run:"
+                    + " clickledger nodes trust " + view.member().id()
+                    + " (on an old copy that can lose confirmed clicks)");
         }
         HostReport host = details.hosts().get(view.member().id());
         if (host == null) {

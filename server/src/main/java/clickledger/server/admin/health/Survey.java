@@ -1,6 +1,7 @@
 package clickledger.server.admin.health;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -63,7 +64,8 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, GatewayReport> gateways,
             Map<Integer, SideDisks.Report> sideDisks,
             Map<Integer, SetAside.Report> setAside,
-            Map<Integer, CertificateWatch.Report> certificates) {
+            Map<Integer, CertificateWatch.Report> certificates,
+            Map<Integer, Doubts.Report> doubts) {
 
         List<SideDisks.Space> sideDisksOf(int node) {
             SideDisks.Report report = sideDisks.get(node);
@@ -102,8 +104,9 @@ public record Survey(Progress progress, Details details) {
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
         var certificates = fromNodes(node, ids, new CertificateWatch.Read());
+        var doubts = fromEach(ids, id -> Doubts.ask(node.shards(), id, new Doubts.Read(), TIMEOUT_MS));
         var setAside = fromEach(ids, id -> SetAsideRoutes.ask(node, id, new SetAside.Read(), TIMEOUT_MS));
-        return CompletableFuture.allOf(setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
+        return CompletableFuture.allOf(doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null),
                         clicks.join(),
@@ -111,7 +114,8 @@ public record Survey(Progress progress, Details details) {
                         gateways.join(),
                         sideDisks.join(),
                         setAside.join(),
-                        certificates.join()));
+                        certificates.join(),
+                        doubts.join()));
     }
 
     static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {

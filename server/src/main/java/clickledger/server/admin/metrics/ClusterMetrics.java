@@ -1,6 +1,7 @@
 package clickledger.server.admin.metrics;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -54,6 +55,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new SetAside.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::setAside));
+        asked.add(node.shards()
+                .callNode(node.self(), new Doubts.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::doubts));
         if (!node.spec().manualClock()) {
             asked.add(node.shards()
                     .callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS)
@@ -112,6 +116,14 @@ final class ClusterMetrics {
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }
+    }
+
+    private void doubts(Doubts.Report report) {
+        samples.gauge(
+                "replicas_in_doubt",
+                "Replicas of leaderless shards that wait for proof that their disk is no old copy.",
+                Labels.EMPTY,
+                report.shards().size());
     }
 
     private void mends(Labels what, long count, long lastAtMs) {

@@ -62,6 +62,7 @@ class RolesTest {
             POST /v1/set-aside/discard: operator
             GET /v1/founding: operator
             POST /v1/founding: operator
+            POST /v1/nodes/{node}/trust: operator
             GET /v1/health: operator
             GET /v1/upgrade: operator
             POST /v1/upgrade/finish: operator

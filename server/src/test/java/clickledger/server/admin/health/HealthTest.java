@@ -5,6 +5,7 @@ import static clickledger.server.http.FakeCluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
@@ -40,6 +41,7 @@ class HealthTest {
     private final Map<Integer, HostReport> hosts = new HashMap<>();
     private final Map<Integer, GatewayReport> gateways = new HashMap<>();
     private final Map<Integer, SideDisks.Report> sideDisks = new HashMap<>();
+    private final Map<Integer, Doubts.Report> doubts = new HashMap<>();
     private PeriodStatus nextSeal =
             new PeriodStatus(SPEC.firstPeriod(), PeriodStatus.State.OPEN, List.of("its cut"), null);
     private final Map<Integer, SetAside.Report> setAside = new HashMap<>();
@@ -74,7 +76,8 @@ class HealthTest {
         Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
         return Health.of(
                 new Survey(
-                        progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of())),
+                        progress,
+                        new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts)),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }
@@ -245,6 +248,17 @@ class HealthTest {
         assertThat(problems())
                 .containsExactly("replicated: node 2 has set aside rows that may have been confirmed, of click-1;"
                         + " run: clickledger set-aside resend");
+    }
+
+    @Test
+    void aNodeInDoubtIsNamedWithTheCommandAndItsRisk() {
+        doubts.put(1, new Doubts.Report(List.of()));
+        doubts.put(2, new Doubts.Report(List.of(ShardId.click(1), ShardId.CONTROL)));
+        assertThat(problems())
+                .singleElement()
+                .asString()
+                .startsWith("replicated: node 2 ")
+                .contains("click-1, control-0", "clickledger nodes trust 2", "can lose confirmed clicks");
     }
 
     @Test

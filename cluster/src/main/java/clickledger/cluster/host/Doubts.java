@@ -1,0 +1,104 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.Steps;
+import clickledger.cluster.members.ReleaseReport;
+import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.raft.Testimony;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers what others ask about logs in doubt: the inquiries of their members, and an operator's question and word about this
+ * node's. It runs on the node's loop.
+ */
+public final class Doubts {
+    private static final Logger LOG = LoggerFactory.getLogger(Doubts.class);
+
+    /** A survey that can end has done so by then, and the shard has elected a leader. */
+    private static final long WAITING_MS = 3000;
+
+    /** @param fence the least term that the node's member is to enter first */
+    @Format(value = "doubt.testify", since = 3)
+    record Testify(ShardId shard, long fence) implements Request<Testified> {
+        @Override
+        public Lane lane() {
+            return Lane.URGENT;
+        }
+    }
+
+    @Format(value = "doubt.testified", since = 3)
+    record Testified(Testimony testimony) {}
+
+    /** Asks a node in which leaderless shards it has long been in doubt. */
+    @Format(value = "doubt.read", since = 3)
+    public record Read() implements Request<Report> {}
+
+    /** An operator's word that the node's disk is no old copy. The answer names the shards whose doubt that has ended. */
+    @Format(value = "doubt.word", since = 3)
+    public record Word() implements Request<Report> {}
+
+    @Format(value = "doubt.report", since = 3)
+    public record Report(List<ShardId> shards) {}
+
+    private final HostServices services;
+
+    Doubts(HostServices services) {
+        this.services = services;
+    }
+
+    /** For any thread. A node of the release before is never in doubt, and doesn't know these requests. */
+    public static CompletableFuture<Report> ask(Shards shards, int node, Request<Report> request, long timeoutMs) {
+        return shards.callNode(node, new ReleaseReport.Read(), timeoutMs)
+                .thenCompose(release -> release.speaks(FormatGate.TESTIMONY)
+                        ? shards.callNode(node, request, timeoutMs)
+                        : CompletableFuture.completedFuture(new Report(List.of())));
+    }
+
+    void serve() {
+        services.transport()
+                .serve(Testify.class, (_, ask) -> Steps.done().thenComposeAsync(_ -> testify(ask), services.loop()));
+        services.transport().serve(Read.class, (_, _) -> CompletableFuture.supplyAsync(this::report, services.loop()));
+        services.transport().serve(Word.class, (_, _) -> CompletableFuture.supplyAsync(this::trust, services.loop()));
+    }
+
+    private CompletableFuture<Testified> testify(Testify ask) {
+        RaftMember member = services.raft().member(ask.shard());
+        if (member == null) {
+            throw ReplicaRun.catchingUp(ask.shard(), services.self());
+        }
+        return member.testify(ask.fence()).thenApply(Testified::new);
+    }
+
+    private Report report() {
+        return new Report(leaderless()
+                .filter(member -> member.leaderSilenceMs() >= WAITING_MS)
+                .map(RaftMember::shard)
+                .toList());
+    }
+
+    private Report trust() {
+        List<RaftMember> members = leaderless().toList();
+        for (RaftMember member : members) {
+            LOG.warn("{} votes without proof that its log is current, on an operator's word", member.shard());
+            member.trust();
+        }
+        return new Report(members.stream().map(RaftMember::shard).toList());
+    }
+
+    /** A shard that has a leader needs no word, so none puts it at risk. */
+    private Stream<RaftMember> leaderless() {
+        return services.raft().members().stream()
+                .filter(member -> member.isInDoubt()
+                        && services.peers().leader(member.shard()).isEmpty())
+                .sorted(Comparator.comparing(member -> member.shard().toString()));
+    }
+}

@@ -1,0 +1,86 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.group.Fellows;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.members.ReleaseReport;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Transport;
+import clickledger.core.io.FormatGate;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.raft.Base;
+import clickledger.raft.Testimony;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Carries the questions of this node's members in doubt to the other nodes, where {@link Doubts} answers them. */
+record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fellows {
+    private static final long TIMEOUT_MS = 2000;
+
+    @Override
+    public int inquire(RaftMember asker, long fence, Consumer<Testimony> answers) {
+        List<Integer> others = peers.directory().members().stream()
+                .map(Member::id)
+                .filter(node -> node != transport.self())
+                .toList();
+        // A node that is away, or has no such replica, is asked again.
+        others.forEach(node -> Futures.mayBeRefused(ask(node, asker, fence).thenAccept(answers)));
+        return others.size();
+    }
+
+    @Override
+    public OptionalLong clusterTimeMs() {
+        Long nowMs = peers.clock().status().nowMs();
+        return nowMs == null ? OptionalLong.empty() : OptionalLong.of(nowMs);
+    }
+
+    private CompletableFuture<Testimony> ask(int node, RaftMember asker, long fence) {
+        CompletableFuture<Boolean> testifies = peers.directory().allows(FormatGate.TESTIMONY)
+                ? CompletableFuture.completedFuture(true)
+                : call(node, new ReleaseReport.Read()).thenApply(release -> release.speaks(FormatGate.TESTIMONY));
+        return testifies.thenCompose(knows -> knows
+                ? call(node, new Doubts.Testify(asker.shard(), fence)).thenApply(Doubts.Testified::testimony)
+                : askEarlierRelease(node, asker, fence));
+    }
+
+    /**
+     * Pieces a testimony together from the questions that 0.3.0 knows. It neither syncs the fence first nor names its voters, so it
+     * is weaker than the real one. Only a node that should have a replica is asked, since the question would make it start one.
+     */
+    private CompletableFuture<Testimony> askEarlierRelease(int node, RaftMember asker, long fence) {
+        OptionalInt leader = peers.leader(asker.shard());
+        if (!asker.status().voterNodes().contains(node) && !leader.equals(OptionalInt.of(node))) {
+            throw ReplicaRun.catchingUp(asker.shard(), node);
+        }
+        return call(node, new Revival.Ask(asker.shard())).thenCompose(remains -> {
+            if (remains.term() < fence) {
+                asker.tellTerm(remains.member(), fence);
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " has yet to enter term " + fence);
+            }
+            return leadsIn(remains.term(), node, asker).thenApply(leads -> {
+                Testimony.Lead other = leader.isPresent() ? Testimony.Lead.HEARD : Testimony.Lead.NONE;
+                Base end = new Base(
+                        remains.lastIndex(), remains.lastTerm(), asker.log().voters());
+                return new Testimony(
+                        remains.member(), remains.term(), end, leads ? Testimony.Lead.CONFIRMED : other, List.of());
+            });
+        });
+    }
+
+    /** A leader answers the first question only once a quorum has confirmed it, but doesn't say in which term. */
+    private CompletableFuture<Boolean> leadsIn(long term, int node, RaftMember asker) {
+        return call(node, new ForkWatch.Ask(asker.shard(), -1, 0))
+                .thenCompose(_ -> call(node, new Revival.Ask(asker.shard())))
+                .handle((after, failure) -> failure == null && after.term() == term);
+    }
+
+    private <R> CompletableFuture<R> call(int node, Request<R> request) {
+        return loop.adopt(transport.call(node, request, TIMEOUT_MS + peers.distanceMs()));
+    }
+}

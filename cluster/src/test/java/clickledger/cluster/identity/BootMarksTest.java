@@ -1,0 +1,117 @@
+package clickledger.cluster.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import clickledger.cluster.identity.Rig.Node;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.raft.MemberId;
+import clickledger.raft.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which logs start proven. */
+class BootMarksTest {
+    private final Rig rig = Rig.founded();
+    private final Node b = rig.b;
+    private final MemberId voter = b.self();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFounderIsProvenOnlyIfItsDiskGotItsIdSinceTheBoot() {
+        Rig fresh = new Rig(2);
+        fresh.b.start().cutPower();
+        fresh.nodes.forEach(Node::start);
+
+        assertThat(fresh.a.open().log.isProven()).isTrue();
+        assertThat(fresh.b.open().log.isProven()).isFalse();
+    }
+
+    @Test
+    void aProofOutlivesTheProcessButNoReboot() {
+        b.cutPower();
+        b.start().open().append().restart();
+        assertThat(b.log.isProven()).isFalse();
+
+        b.write(new Write.Proven()).restart();
+        b.append().restart();
+        assertThat(b.log.isProven()).isTrue();
+
+        b.cutPower();
+        assertThat(b.restart()).isEqualTo(voter);
+        assertThat(b.log.isProven()).isFalse();
+    }
+
+    @Test
+    void foldersThatAreCopiedBackWithoutARebootAreInDoubtAndSoAreTheNewerOnesAfterThem() {
+        rig.isolate(b);
+        List<SimulatedDisk> older = List.of(b.data.copy(), b.config.copy());
+        b.append();
+        List<SimulatedDisk> newer = List.of(b.data.copy(), b.config.copy());
+
+        for (List<SimulatedDisk> copy : List.of(older, newer)) {
+            b.data.putBack(copy.getFirst());
+            b.config.putBack(copy.getLast());
+            assertThat(b.restart()).isEqualTo(voter);
+            assertThat(b.log.isProven()).isFalse();
+        }
+    }
+
+    @Test
+    void aNewIncarnationIsProvenUntilTheNextReboot() {
+        b.data.empty();
+        MemberId newcomer = b.restart();
+        assertThat(b.log.isProven()).isTrue();
+        assertThat(b.log.undeletedIncarnations()).contains(voter.incarnation());
+
+        b.cutPower();
+        assertThat(b.restart()).isEqualTo(newcomer);
+        assertThat(b.log.isProven()).isFalse();
+    }
+
+    @Test
+    void aNodeAnswersForNoLogThatItDeleted() {
+        rig.await(b.identity.deleteLog(Rig.SHARD, _ -> {}));
+        b.cutPower();
+        b.restart();
+        assertThat(b.log.undeletedIncarnations()).doesNotContain(voter.incarnation());
+    }
+
+    @Test
+    void theFolderNamesTheBoot() throws IOException {
+        String boot =
+                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        assertThat(BootFolder.of(config(), folder.resolve("run").toString()))
+                .isDirectory()
+                .hasParent(folder.resolve("run").resolve(boot));
+    }
+
+    @Test
+    void aFolderThatWouldBeCopiedWithTheNodeOrCannotBeMadeIsRefused() throws IOException {
+        Files.createFile(folder.resolve("file"));
+        for (String name : List.of("data/run", "config", "file/run")) {
+            assertThatThrownBy(
+                            () -> BootFolder.of(config(), folder.resolve(name).toString()))
+                    .isInstanceOf(ConfigException.class)
+                    .hasMessageContainingAll(name, "set CLICKLEDGER_RUN_DIR");
+        }
+    }
+
+    private NodeConfig config() {
+        return new NodeConfig(
+                folder.resolve("config"),
+                b.settings().definition(),
+                new Settings(Map.of("node.id", "2", "data.dir", "../data"), Setting.OF_NODE));
+    }
+}

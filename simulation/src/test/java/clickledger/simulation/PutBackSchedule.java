@@ -1,0 +1,222 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.members.RosterChange;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.Seal;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** One seed's run of the real replicas, in which machines reboot while few others are up. Every invariant holds throughout. */
+final class PutBackSchedule {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final Scheduler scheduler;
+    private final World world;
+    private final Timekeeper time;
+    private final Writers writers;
+    private final Inspector inspector;
+    private final Node rebooted;
+
+    /** Each is a majority with the rebooted one. */
+    private final List<Node> witnesses;
+
+    private final List<Node> behind;
+    private int clicks;
+
+    PutBackSchedule(long seed, int nodes) {
+        scheduler = new Scheduler(seed);
+        Setup setup = new Setup(
+                Setup.small(scheduler.chance(0.5) ? 4 : 1024, false, 0).spec(), nodes, false, 0);
+        world = new World(scheduler, setup.spec(), nodes, Product.compared(setup.replicas()));
+        world.serveNodeRequests(new ModelRecount(world, new ArchiveRows()));
+        time = new Timekeeper(world);
+        writers = new Writers(world);
+        inspector = new Inspector(world);
+
+        // Six seeds give three nodes their parts in every order.
+        List<Node> cast =
+                new ArrayList<>(seed % 2 == 0 ? world.nodes() : world.nodes().reversed());
+        Collections.rotate(cast, (int) (seed % nodes));
+        rebooted = cast.removeFirst();
+        witnesses = cast.subList(0, nodes / 2);
+        behind = cast.subList(nodes / 2, cast.size());
+        await(() -> world.nodes().stream().allMatch(Node::ready));
+        write();
+    }
+
+    /** Only the witnesses are left with a seal, clicks, a void with no time, a revocation and a node's id. */
+    void awaitTheWitnesses() {
+        inspector.ask(ShardId.CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "hash", "test"));
+        int day = world.spec().firstPeriod();
+        Runnable putBack = takeImage();
+        Seal first = seal(day);
+        write();
+        writers.sendVerdicts(List.of(new Verdict("v", "c" + (clicks - 1), Verdict.Action.VOID, null, null, "t")));
+        await(writers::allAnswered);
+        inspector.ask(ShardId.CONTROL, new TokenRequests.Revoke("edge", "test", "admin's"));
+        int added = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)))
+                .id();
+        putBack.run();
+
+        demandRefusal();
+        world.skipWallClocks(25 * HOUR_MS);
+        demandRefusal();
+        witnesses.getFirst().start();
+        scheduler.runFor(scheduler.random().nextInt(5000));
+        witnesses.forEach(Node::start);
+        await(writers::allAnswered);
+
+        assertThat(seal(day)).isEqualTo(first);
+        assertThat(first.clicks() + seal(day + 1).clicks()).isEqualTo(clicks - 1);
+        assertThat(inspector.ask(ShardId.CONTROL, new RosterChange.Read()).lastId())
+                .isEqualTo(added);
+        assertThat(inspector
+                        .ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10))
+                        .tokens())
+                .anyMatch(token -> token.name().equals("edge") && token.revoked() != null);
+    }
+
+    void trustTheOldDisk() {
+        Runnable putBack = takeImage();
+        write();
+        putBack.run();
+        demandRefusal();
+        world.nodes().stream().filter(Node::isInDoubt).forEach(Node::trust);
+        write();
+    }
+
+    void killAllAndStartABareMajority() {
+        world.nodes().forEach(Node::kill);
+        rebooted.start();
+        behind.forEach(Node::start);
+        demandService();
+    }
+
+    void rebootInABareMajority() {
+        witnesses.forEach(Node::crash);
+        for (int reboots = 0; reboots < 2; reboots++) {
+            rebooted.cutPower();
+            rebooted.start();
+            demandRefusal();
+            rebooted.trust();
+            write();
+        }
+        rebooted.kill();
+        rebooted.start();
+        demandService();
+    }
+
+    void cutAllPowerAndLoseOne() {
+        cutAllPower();
+        demandService();
+    }
+
+    void cutAllPowerAndEmptyOne() {
+        cutAllPower();
+        rebooted.mount(rebooted.newDisk(), rebooted.configDisk());
+        rebooted.start();
+        demandService();
+    }
+
+    void cutAllPowerAndReplaceOne() {
+        cutAllPower();
+        rebooted.mount(rebooted.newDisk(), rebooted.newDisk());
+        rebooted.start();
+        demandRefusal();
+        witnesses.forEach(Node::trust);
+        behind.forEach(Node::trust);
+        demandService();
+    }
+
+    void electWithAFastClock() {
+        Group group = world.group(ShardId.ledger(0));
+        Node fast = world.node(group.leaders().getFirst().node().id() % 3 + 1);
+        fast.skewClock(365 * 24 * HOUR_MS);
+        scheduler.runFor(1000);
+        group.passLeadTo(group.on(fast.id()));
+        await(group.on(fast.id())::believesItLeads);
+
+        assertThat(group.on(fast.id()).term().orElseThrow()).isLessThan(world.wallClockMs() + 5000);
+    }
+
+    /** All but one start again. */
+    private void cutAllPower() {
+        send();
+        scheduler.runFor(scheduler.random().nextInt(20));
+        world.nodes().forEach(Node::cutPower);
+        world.nodes().stream()
+                .filter(node -> !node.equals(rebooted))
+                .forEach(node -> scheduler.after(scheduler.random().nextInt(600), node::start));
+    }
+
+    /** Those behind hear nothing from now on. Gives what puts the machine back, and leaves it alone with them. */
+    private Runnable takeImage() {
+        behind.forEach(world.network()::isolate);
+        SimulatedDisk oldData = rebooted.dataDisk().copy();
+        SimulatedDisk oldConfig = rebooted.configDisk().copy();
+        return () -> {
+            assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
+                    .isTrue();
+            witnesses.forEach(Node::crash);
+            behind.stream().filter(_ -> scheduler.chance(0.5)).forEach(Node::crash);
+            world.network().heal();
+            rebooted.expectDamage();
+            rebooted.start();
+            behind.forEach(Node::start);
+        };
+    }
+
+    private void demandRefusal() {
+        send();
+        scheduler.runFor(1000);
+        assertThat(scheduler.runUntil(
+                        () -> writers.allAnswered()
+                                || !world.group(ShardId.click(0)).leaders().isEmpty(),
+                        10_000))
+                .as(() -> "a shard serves: " + world.groups())
+                .isFalse();
+    }
+
+    private void demandService() {
+        write();
+        assertThat(seal(world.spec().firstPeriod()).clicks()).isEqualTo(clicks);
+    }
+
+    private Seal seal(int period) {
+        time.advanceTo(world.spec().calendar().cutMs(period));
+        return inspector
+                .await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null)
+                .seal();
+    }
+
+    private void write() {
+        for (int requests = 1 + scheduler.random().nextInt(12); requests > 0; requests--) {
+            send();
+            await(writers::allAnswered);
+        }
+    }
+
+    private void send() {
+        writers.sendAttempts(List.of(new Attempt("c" + clicks++, 1, 1, time.nowMs(), 1000, null)));
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS))
+                .as(() -> world.groups().toString())
+                .isTrue();
+    }
+}
