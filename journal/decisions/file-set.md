@@ -18,16 +18,28 @@ A start uses `Preparation` and `CheckpointCopy`, and keeps only the decisions. [
 | One queue in strict order | A reading at `scrub.rate` can take minutes, and an absent cold disk hours. Either would hold up a file that a reader waits for. So the queue joins requests for one file, and runs the rest side by side |
 | The start as a client of that queue | Its rules differ. It gives a file up only once a majority lacks it, and it may rebuild, which needs the replica stopped |
 
+## What stays in the click shard
+
+`SegmentFetcher` and `RecountEvidence` fetch files that the log names but no checkpoint does yet. They use the same copier, and the second reports what is overdue to the `FileSet`. But they
+choose their own sources and retries. Their last cure is to write the file again from rows in the replica's memory, and a copy must be called off when another writer's file is listed.
+The host could do neither without calling back into the replica at each step.
+
+## One store for backups and cold files
+
+`BlobStore` has only what a bucket offers. Its calls block, though the rest of the package uses futures: the backup, the restore and the mover are plain loops on threads of their own.
+There is one implementation, over `Disk`, and no simulated twin, so the simulation's faults hit the code that ships. Cold files are still read, and deleted, through their links. Every
+existing cold folder has them, the release before needs them, and DuckDB needs a path. A bucket will need a cache in their place, and a conditional write for snapshots.
+
 ## No strong hash in a file's reference
 
-A `FileRef` has a CRC-32C, and the checksums of a file's blocks cancel 16 bits of it. So replicas compare a second checksum, which takes two classes. A SHA-256 in
-the reference would replace both, but was not built:
+A `FileRef` has a CRC-32C, and the checksums of a file's blocks cancel 16 bits of it. So replicas compare a second checksum. A SHA-256 in
+the reference would replace that, but was not built:
 
 - References lie inside checkpoints and parts, whose bytes replicas compare. Replicas learn of a new format version at different moments, so sound ones would be outvoted,
   unless a log entry of each shard said from which file on the hash counts.
 - Existing files have none, and a ledger's runs stay for ever. So the second checksum would stay beside the hash, or every replica would read its whole history again.
 
-Archive files, which are the truth, already have their SHA-256 in their names, manifests and seals.
+So a repair may still fetch a wrong replica's file whose CRC-32C happens to match, about once in 65,536 such files. Archive files, which are the truth, already have their SHA-256 in their names, manifests and seals.
 
 ## A copy that did without an unwritten file
 

@@ -12,7 +12,7 @@ import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.ArchivedRows;
@@ -394,8 +394,8 @@ class ArchiveProtocolTest {
         return member.disk().put(ArchiveNames.ofCarried("attempts", SHARD, 20_000, "0".repeat(64)), new byte[] {1, 2});
     }
 
-    private static CarriedFiles.Keep keep(FileRef file, Member from) {
-        return new CarriedFiles.Keep(List.of(file), from.node().id());
+    private static RecountEvidence.Keep keep(FileRef file, Member from) {
+        return new RecountEvidence.Keep(List.of(file), from.node().id());
     }
 
     private byte[] spoilDigest(byte[] entry) {

@@ -12,7 +12,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.core.backup.Gap;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Amounts;
@@ -229,14 +229,14 @@ class SealGuardsTest {
         assertSeals(new ScriptedCluster(SPEC) {
             @Override
             public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-                return request instanceof CarriedFiles.Keep(var _, int from) && from == 0
+                return request instanceof RecountEvidence.Keep(var _, int from) && from == 0
                         ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no answer"))
                         : super.callLeader(shard, request, timeoutMs);
             }
 
             @Override
             Object answer(int node, Request<?> request) {
-                Object answer = request instanceof CarriedFiles.Keep ? Done.DONE : super.answer(node, request);
+                Object answer = request instanceof RecountEvidence.Keep ? Done.DONE : super.answer(node, request);
                 return answer instanceof Recounting.Progress(Recounting.Result sound)
                         ? result(
                                 sound.partitions(),

@@ -1,5 +1,6 @@
 package clickledger.cli.backup;
 
+import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
@@ -8,7 +9,6 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.server.admin.auth.Secrets;
-import clickledger.server.admin.retention.ColdLabel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,13 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.blob.SmallBlob;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.storage.disk.Durable;
+import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.DamagedFileException;
@@ -12,7 +15,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -35,7 +37,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
-public record BackupFolder(Disk disk) {
+public record BackupFolder(BlobStore store) {
     private static final int FORMAT = 2;
     private static final String SUFFIX = ".snapshot";
     private static final String ASKED_SUFFIX = ".asked";
@@ -61,6 +63,10 @@ public record BackupFolder(Disk disk) {
         this(new LocalDisk(directory));
     }
 
+    public BackupFolder(Disk disk) {
+        this(new FolderBlobStore(disk, shard -> shard + "/.drafts"));
+    }
+
     /**
      * Creates the folder if need be, and keeps any other backup out until closed. It refuses a folder that is in use for
      * something else.
@@ -71,7 +77,7 @@ public record BackupFolder(Disk disk) {
         }
         BackupFolder folder = new BackupFolder(directory);
         if (folder.snapshots().isEmpty()) {
-            folder.requireOnlyOwnFiles();
+            requireOnlyOwnFiles(new LocalDisk(directory));
         }
         return FolderLock.take(directory.resolve(LOCK), "another backup is writing to " + directory);
     }
@@ -99,10 +105,10 @@ public record BackupFolder(Disk disk) {
 
     /** Oldest first. */
     public List<String> snapshots() throws IOException {
-        if (disk.sizeBytes("") >= 0) {
+        if (store.sizeBytes("") >= 0) {
             throw new ConfigException(describe() + " is a file, not a folder of backups");
         }
-        return disk.list("").stream()
+        return store.list("").stream()
                 .filter(name -> name.matches("\\d{6,}\\" + SUFFIX))
                 .map(name -> name.replace(SUFFIX, ""))
                 .sorted(Comparator.comparing(BigInteger::new))
@@ -134,10 +140,10 @@ public record BackupFolder(Disk disk) {
     }
 
     private <T> Optional<T> read(String file, Class<T> type) throws IOException {
-        byte[] content = disk.read(file).orElse(null);
+        byte[] content = store.get(file).orElse(null);
         return content == null
                 ? Optional.empty()
-                : Optional.of(Durable.decode(disk.describe(file), content, FORMAT, type));
+                : Optional.of(Durable.decode(store.describe(file), content, FORMAT, type));
     }
 
     /** The name of the newest that can be read and isn't damaged. It is empty only if all are known to be damaged. */
@@ -160,7 +166,7 @@ public record BackupFolder(Disk disk) {
 
     /** That of the newest snapshot, for when all of them are damaged. */
     History history() throws IOException {
-        return SmallFile.readUnlessDamaged(disk, HISTORY, FORMAT, History.class)
+        return SmallBlob.readUnlessDamaged(store, HISTORY, FORMAT, History.class)
                 .orElseThrow(() -> new ConfigException("all snapshots in " + describe()
                         + " are damaged, and nothing tells whose backups it holds; give a new folder"));
     }
@@ -176,9 +182,9 @@ public record BackupFolder(Disk disk) {
     String sha256(String name) throws IOException {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            disk.read(name + ASKED_SUFFIX).ifPresent(digest::update);
+            store.get(name + ASKED_SUFFIX).ifPresent(digest::update);
             return HexFormat.of()
-                    .formatHex(digest.digest(disk.read(name + SUFFIX).orElseThrow()));
+                    .formatHex(digest.digest(store.get(name + SUFFIX).orElseThrow()));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
@@ -190,11 +196,11 @@ public record BackupFolder(Disk disk) {
     }
 
     String describe() {
-        return disk.describe("");
+        return store.describe("");
     }
 
     BackedUpFiles files(ShardId shard) {
-        return new BackedUpFiles(disk, shard);
+        return new BackedUpFiles(store, shard);
     }
 
     /** Ends a backup, whose files must all be there, and returns its name. */
@@ -202,10 +208,10 @@ public record BackupFolder(Disk disk) {
         String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
         boolean apart = formatVersion < 2 && snapshot.askedAtMs() != 0;
         if (apart) {
-            SmallFile.write(disk, name + ASKED_SUFFIX, FORMAT, new Asked(snapshot.askedAtMs()));
+            SmallBlob.write(store, name + ASKED_SUFFIX, FORMAT, new Asked(snapshot.askedAtMs()));
         }
-        SmallFile.write(disk, name + SUFFIX, FORMAT, apart ? snapshot.askedAt(0) : snapshot);
-        SmallFile.write(disk, HISTORY, FORMAT, History.of(snapshot));
+        SmallBlob.write(store, name + SUFFIX, FORMAT, apart ? snapshot.askedAt(0) : snapshot);
+        SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
         return name;
     }
 
@@ -261,14 +267,14 @@ public record BackupFolder(Disk disk) {
         // Oldest first, or a crash could leave one that seems to be the last before a leap.
         for (String name : dropped) {
             // It lists what to delete, also after a crash, and renaming it takes no room.
-            disk.rename(name + SUFFIX, name + DROPPED_SUFFIX);
+            store.move(name + SUFFIX, name + DROPPED_SUFFIX);
         }
-        for (String file : disk.list("")) {
+        for (String file : store.list("")) {
             if (file.matches("\\d{6,}\\" + DROPPED_SUFFIX) && !kept.isEmpty()) {
                 deleteDropped(file, kept);
             }
-            if (file.matches("\\d{6,}\\" + ASKED_SUFFIX) && !disk.exists(file.replace(ASKED_SUFFIX, SUFFIX))) {
-                disk.delete(file);
+            if (file.matches("\\d{6,}\\" + ASKED_SUFFIX) && store.sizeBytes(file.replace(ASKED_SUFFIX, SUFFIX)) < 0) {
+                store.delete(file);
             }
         }
         for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
@@ -287,22 +293,24 @@ public record BackupFolder(Disk disk) {
     }
 
     private void deleteDropped(String file, Map<ShardId, Set<FileRef>> kept) throws IOException {
-        SmallFile.readUnlessDamaged(disk, file, FORMAT, Snapshot.class)
-                .map(Migration::snapshot)
-                .ifPresent(snapshot -> kept.forEach((shard, needed) ->
-                        files(shard).deleteUnless(needed, snapshot.of(shard).files())));
-        disk.delete(file);
+        Snapshot snapshot = SmallBlob.readUnlessDamaged(store, file, FORMAT, Snapshot.class).map(Migration::snapshot).orElse(null);
+        if (snapshot != null) {
+            for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
+                files(shard.getKey()).deleteUnless(shard.getValue(), snapshot.of(shard.getKey()).files());
+            }
+        }
+        store.delete(file);
     }
 
     /** An interrupted first backup has left files, and the next goes on from them. */
-    private void requireOnlyOwnFiles() throws IOException {
+    private static void requireOnlyOwnFiles(Disk disk) throws IOException {
         for (String name : disk.list("")) {
             boolean own = (SHARD_FOLDER.matcher(name).matches() && disk.sizeBytes(name) < 0)
                     ? disk.exists(BackedUpFiles.CANDIDATES + "/" + name)
                             || disk.list(name).stream().allMatch(BackedUpFiles::isOwn)
                     : BEFORE_THE_FIRST_SNAPSHOT.contains(name);
             if (!own) {
-                throw new ConfigException(describe() + " holds " + name
+                throw new ConfigException(disk.describe("") + " holds " + name
                         + ", which no backup wrote; give a new or empty folder, or one with this cluster's backups");
             }
         }

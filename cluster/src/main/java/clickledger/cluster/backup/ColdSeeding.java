@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.files.cold.ColdFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import clickledger.cluster.config.NodeConfig;
@@ -12,7 +13,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.ledger.shard.LedgerFiles;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
-import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -108,7 +108,7 @@ final class ColdSeeding implements Restore.Placing, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        folders.values().forEach(ColdFolder::close);
+        
         if (!folders.isEmpty()) {
             try (Stream<Path> paths = Files.walk(config.coldDir())) {
                 for (Path path : (Iterable<Path>) paths::iterator) {

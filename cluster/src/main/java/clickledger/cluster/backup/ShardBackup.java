@@ -76,15 +76,15 @@ final class ShardBackup {
             return Optional.empty();
         }
         try {
-            FileStore store = files.openToAdd(checkpoint.files());
+            files.mayBecomeUnneeded(checkpoint.files());
             // The replicas may drop any of these soon, but never what a part names.
             List<FileRef> present = wanted.stream()
                     .filter(file ->
-                            get(new NamedFile(file, file), store) && !lacking.contains(new NamedFile(file, file)))
+                            get(new NamedFile(file, file)) && !lacking.contains(new NamedFile(file, file)))
                     .toList();
             for (FileRef listed : present) {
-                long failed = namedBy(listed, store).stream()
-                        .filter(file -> !get(new NamedFile(file, listed), store))
+                long failed = namedBy(listed).stream()
+                        .filter(file -> !get(new NamedFile(file, listed)))
                         .count();
                 if (failed == 0) {
                     whole.add(listed);
@@ -98,7 +98,7 @@ final class ShardBackup {
 
     /** Reads a file through, and copies it again if need be. Says whether the folder now has it. */
     boolean verify(NamedFile named) {
-        boolean has = files.has(named.file(), true) || download(named.file(), files.openStore());
+        boolean has = files.has(named.file(), true) || download(named.file());
         if (has) {
             lacking.remove(named);
         } else {
@@ -161,11 +161,11 @@ final class ShardBackup {
         return copiedBytes;
     }
 
-    private List<FileRef> namedBy(FileRef listed, FileStore store) throws IOException {
+    private List<FileRef> namedBy(FileRef listed) throws IOException {
         try {
             return files.namedBy(listed);
         } catch (DamagedFileException damage) {
-            if (!download(listed, store)) {
+            if (!download(listed)) {
                 throw damage;
             }
             return files.namedBy(listed);
@@ -173,8 +173,8 @@ final class ShardBackup {
     }
 
     /** Says whether that is all that can be done for it. */
-    private boolean get(NamedFile named, FileStore store) {
-        if (files.has(named.file(), recheck) || download(named.file(), store)) {
+    private boolean get(NamedFile named) {
+        if (files.has(named.file(), recheck) || download(named.file())) {
             lacking.remove(named);
             return true;
         }
@@ -206,12 +206,12 @@ final class ShardBackup {
         }
     }
 
-    private boolean download(FileRef file, FileStore store) {
+    private boolean download(FileRef file) {
         lastFailure = "none is up";
         without.clear();
         for (int node : nodes()) {
             try {
-                files.add(store, file, out -> download(node, file, out));
+                files.add(file, out -> download(node, file, out));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
                 return true;

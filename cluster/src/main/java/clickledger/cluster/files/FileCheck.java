@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
-public record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
+record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     static final int PIECE_BYTES = 4 << 20;
 
     /** What a read counts for at least, so that many small files are paced too. */
@@ -36,7 +36,7 @@ public record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     }
 
     /** Its CRC-32, if the file is intact. */
-    public CompletableFuture<OptionalLong> secondChecksum(FileRef file) {
+    CompletableFuture<OptionalLong> secondChecksum(FileRef file) {
         CRC32 second = new CRC32();
         return read(new Reading(file, second))
                 .thenApply(intact -> intact ? OptionalLong.of(second.getValue()) : OptionalLong.empty());

@@ -1,5 +1,8 @@
 package clickledger.cluster.files;
 
+import java.util.OptionalLong;
+import java.util.Map;
+import java.util.HashMap;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
@@ -42,6 +45,8 @@ public final class FileUpkeep {
     private final ScrubRecord record;
     private final RepairQueue repairs;
     private final FetchPace fetchPace = new FetchPace();
+    private final Map<FileRef, CompletableFuture<OptionalLong>> secondChecksums = new HashMap<>();
+    private CompletableFuture<OptionalLong> lastReading = CompletableFuture.completedFuture(OptionalLong.empty());
 
     public FileUpkeep(FileServices services, FileSet files, Disk.Store store, Owner owner) {
         this.services = services;
@@ -74,6 +79,22 @@ public final class FileUpkeep {
     public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         Pacer pacer = new Pacer(run.loop, fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
         return run.inFolder(() -> copierAt(pacer).copy(node, file, mayStore));
+    }
+
+    /**
+     * The {@link ChecksummedFiles second checksum} of a listed file that this run has not written. It reads the file once, and one
+     * at a time. A damaged one has none, and is left to the scrubber.
+     */
+    public CompletableFuture<OptionalLong> secondChecksum(String name) {
+        FileCheck check = new FileCheck(run.loop, files.folder(), copier.pace());
+        return files.folder().listedFiles().stream()
+                .filter(file -> file.name().equals(name))
+                .findAny()
+                .map(listed -> secondChecksums.computeIfAbsent(listed, file -> {
+                    lastReading = lastReading.thenCompose(_ -> check.secondChecksum(file)).exceptionally(_ -> OptionalLong.empty());
+                    return lastReading;
+                }))
+                .orElseGet(() -> CompletableFuture.completedFuture(OptionalLong.empty()));
     }
 
     /** After the run's end. Completes once nothing of this touches the folder any more. */

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** All that the comparison of replicas knows of a run, and can do to it. */
-record ComparedRun(ReplicaRun run, ShardId shard, int node, SecondChecksums checksums) implements ComparedReplica {
+record ComparedRun(ReplicaRun run, ShardId shard, int node) implements ComparedReplica {
     static DivergenceDetector detectorOf(ReplicaRun run, HostServices services) {
-        ComparedRun compared = new ComparedRun(run, run.shard, services.self(), new SecondChecksums(run, services));
+        ComparedRun compared = new ComparedRun(run, run.shard, services.self());
         return new DivergenceDetector(compared, services.loop(), services.shards(), services.replaysOf(run.shard));
     }
 
@@ -44,7 +44,7 @@ record ComparedRun(ReplicaRun run, ShardId shard, int node, SecondChecksums chec
 
     @Override
     public CompletableFuture<OptionalLong> secondChecksum(String file) {
-        return checksums.of(file);
+        return run.upkeep.secondChecksum(file);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.HeldFiles;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Done;

@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.HeldFiles;
+import clickledger.cluster.files.ChecksummedFiles;
 import clickledger.cluster.compare.DivergenceDetector;
 import clickledger.cluster.files.FileSet;
 import clickledger.cluster.files.FileUpkeep;

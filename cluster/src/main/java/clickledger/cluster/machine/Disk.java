@@ -102,7 +102,7 @@ public interface Disk {
     Store openStore(String folder);
 
     /** The same for a folder that is no replica's, and is only added to and deleted from. It keeps no account of its files. */
-    FileStore openPlainStore(String folder);
+    FileStore openPlainStore(String folder, String draftsFolder);
 
     long freeBytes();
 

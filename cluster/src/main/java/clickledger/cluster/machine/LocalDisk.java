@@ -1,12 +1,12 @@
 package clickledger.cluster.machine;
 
+import clickledger.storage.disk.ColdLinks;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdCalls;
-import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
@@ -203,7 +203,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public boolean isUnvouched(String path) {
-        return ColdFolder.isUnvouched(resolve(path));
+        return ColdLinks.isUnvouched(resolve(path));
     }
 
     @Override
@@ -245,8 +245,8 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public FileStore openPlainStore(String folder) {
-        return new DiskFileStore(resolve(folder), resolve(folder).resolve(".drafts"));
+    public FileStore openPlainStore(String folder, String draftsFolder) {
+        return DiskFileStore.unthrottled(resolve(folder), resolve(draftsFolder));
     }
 
     @Override

@@ -35,7 +35,7 @@ class AgedBackupTest {
 
     private final MemoryFileStore replica = new MemoryFileStore();
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
-    private final BackedUpFiles files = new BackedUpFiles(WatchedCalls.of(Disk.class, disk, this::count), SHARD);
+    private final BackedUpFiles files = new BackupFolder(WatchedCalls.of(Disk.class, disk, this::count)).files(SHARD);
     private final List<FileRef> parts = new ArrayList<>();
     private final List<FileRef> today = new ArrayList<>();
     private Checkpoint last;

@@ -371,7 +371,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public FileStore openPlainStore(String folder) {
+    public FileStore openPlainStore(String folder, String draftsFolder) {
         return openStore(folder);
     }
 

@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.archive.Listing;
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.IdIndex;
@@ -94,7 +94,7 @@ final class ClickState {
                 archive.apply(listing);
                 yield Done.DONE;
             }
-            case CarriedFiles.Kept kept -> {
+            case RecountEvidence.Kept kept -> {
                 archive.apply(kept);
                 yield Done.DONE;
             }
@@ -121,7 +121,7 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
-            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ ->
+            case RecountEvidence.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ ->
                 true;
             default -> false;
         };

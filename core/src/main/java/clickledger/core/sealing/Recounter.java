@@ -1,7 +1,7 @@
 package clickledger.core.sealing;
 
 import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -83,7 +83,7 @@ final class Recounter {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         return context.shards()
-                .callLeader(shard, new CarriedFiles.Keep(files, node), KEEP_TIMEOUT_MS)
+                .callLeader(shard, new RecountEvidence.Keep(files, node), KEEP_TIMEOUT_MS)
                 .handle((done, failure) -> {
                     long nowMs = context.loop().elapsedMs();
                     if (failure == null) {

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileRef;
@@ -139,8 +139,8 @@ final class SealBasis {
             List<CarriedFile> carried = seal.archives().get(asked.shard()).carried();
             if (carried != null && !carried.isEmpty()) {
                 List<FileRef> files = carried.stream().map(CarriedFile::ref).toList();
-                return asked.call(new CarriedFiles.AskKept(seal.period(), files, asked.node() == null))
-                        .thenApply(CarriedFiles.IsKept::kept);
+                return asked.call(new RecountEvidence.AskKept(seal.period(), files, asked.node() == null))
+                        .thenApply(RecountEvidence.IsKept::kept);
             }
         }
         return completedFuture(true);

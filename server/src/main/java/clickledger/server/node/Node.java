@@ -1,5 +1,7 @@
 package clickledger.server.node;
 
+import clickledger.cluster.files.cold.Retention;
+import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
@@ -25,8 +27,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.SideDisks;
-import clickledger.server.admin.retention.ColdLabel;
-import clickledger.server.admin.retention.Retention;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;
 import clickledger.server.recount.RecountService;

@@ -1,5 +1,7 @@
 package clickledger.storage.disk;
 
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Set;
@@ -76,6 +78,15 @@ public final class ColdCalls {
                 case RuntimeException failure -> throw failure;
                 case null, default -> throw new IllegalStateException(e);
             }
+        }
+    }
+
+    /** Awaits the work in any case, and counts it toward {@link #isHanging}. */
+    public static <T> T watch(Supplier<T> work) {
+        try {
+            return watched(work::get);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

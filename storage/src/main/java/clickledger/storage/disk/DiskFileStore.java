@@ -45,7 +45,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     /** Large reads go in pieces, because the JDK keeps a native buffer of the largest read for each thread. */
     private static final int MAX_READ_BYTES = 1 << 20;
 
-    /** An open file that has moved to a {@link ColdFolder} still takes up its old space. */
+    /** An open file that has moved to a cold folder still takes up its old space. */
     private static final Duration IDLE_FILE_CLOSES = Duration.ofMinutes(5);
 
     /** Shared by all folders, since one page of a ledger's years reads thousands of files while most folders need few. */
@@ -70,6 +70,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     private final Path directory;
 
     private final Path drafts;
+    private final DraftFile.Syncer syncer;
 
     /** Tells a reader that lost a race with {@link #delete} from one whose file went missing. */
     private final Cache<String, Boolean> justDeleted =
@@ -85,6 +86,16 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     /** With the unfinished files in a folder of their own on the same disk, the other is not read. */
     public DiskFileStore(Path directory, Path drafts) {
+        this(directory, drafts, WriteThrottle::take);
+    }
+
+    /** For a folder on another disk than the logs. The data disk's large files must not wait for that one. */
+    public static DiskFileStore unthrottled(Path directory, Path drafts) {
+        return new DiskFileStore(directory, drafts, WriteThrottle.Piece::write);
+    }
+
+    private DiskFileStore(Path directory, Path drafts, DraftFile.Syncer syncer) {
+        this.syncer = syncer;
         this.directory = directory;
         this.drafts = drafts;
         try {
@@ -104,7 +115,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public Sink create(String name) {
-        return create(name, path -> new DraftFile.Cached(path, Turns::take));
+        return create(name, path -> new DraftFile.Cached(path, syncer));
     }
 
     @Override
@@ -112,7 +123,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         return create(name, DraftFile.Uncached::new);
     }
 
-    Sink create(String name, DraftFile.Opener opener) {
+    private Sink create(String name, DraftFile.Opener opener) {
         try {
             return new DiskSink(opener, draftOf(drafts.resolve(path(name).getFileName())), path(name), () -> {
                 justDeleted.invalidate(name);
@@ -200,7 +211,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void delete(String name) {
         justDeleted.put(name, true);
         try {
-            if (Files.isSymbolicLink(path(name)) && !ColdFolder.isUnvouched(path(name))) {
+            if (Files.isSymbolicLink(path(name)) && !ColdLinks.isUnvouched(path(name))) {
                 freeCold(directory.resolve(Files.readSymbolicLink(path(name))));
             }
             Files.deleteIfExists(path(name));
@@ -224,7 +235,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         OPEN.asMap().keySet().removeIf(file -> file.store().equals(this));
     }
 
-    static Path draftOf(Path file) {
+    public static Path draftOf(Path file) {
         return file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + DRAFT_SUFFIX);
     }
 

@@ -18,7 +18,7 @@ interface DraftFile extends Closeable {
 
     /** Runs the sync that follows each piece of a large file. */
     interface Syncer {
-        void sync(Turns.Piece piece) throws IOException;
+        void sync(WriteThrottle.Piece piece) throws IOException;
     }
 
     void write(byte[] bytes, int offset, int length) throws IOException;
@@ -48,7 +48,7 @@ interface DraftFile extends Closeable {
                 done += part;
                 if (!buffer.hasRemaining()) {
                     drain();
-                    if (sizeBytes % Turns.PIECE_BYTES == 0) {
+                    if (sizeBytes % WriteThrottle.PIECE_BYTES == 0) {
                         syncer.sync(() -> channel.force(false));
                     }
                 }
@@ -92,8 +92,8 @@ interface DraftFile extends Closeable {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            if (file.sizeBytes() + length > Turns.PIECE_BYTES) {
-                Turns.take(() -> file.write(bytes, offset, length));
+            if (file.sizeBytes() + length > WriteThrottle.PIECE_BYTES) {
+                WriteThrottle.take(() -> file.write(bytes, offset, length));
             } else {
                 file.write(bytes, offset, length);
             }

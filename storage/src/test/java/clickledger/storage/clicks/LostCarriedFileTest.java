@@ -3,7 +3,7 @@ package clickledger.storage.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.archive.ArchiveNames;
-import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.SaveCheckpoint;
 import java.util.List;
@@ -15,7 +15,7 @@ class LostCarriedFileTest {
         LoneShard shard = LoneShard.onManualClock();
         FileRef file = new FileRef(ArchiveNames.ofCarried("attempts", shard.shard(), 20_000, "0".repeat(64)), 2, 7);
         shard.lost.add(file);
-        var _ = shard.log(new CarriedFiles.Kept(List.of(file)));
+        var _ = shard.log(new RecountEvidence.Kept(List.of(file)));
         shard.call(new SaveCheckpoint());
 
         shard.loop().run(9 * 60_000);

@@ -38,17 +38,7 @@ class DurabilityTest {
                 .containsExactly("sync .", "sync a", "sync a/b");
     }
 
-    @Test
-    void aColdCopyIsDurableBeforeTheLinkThatReplacesTheFile() throws IOException {
-        try (DiskFileStore hot = new DiskFileStore(root.resolve("hot"));
-                ColdFolder cold = new ColdFolder(root.resolve("cold"), root)) {
-            FileRef file = finish(hot.create("f"));
-
-            assertThat(DiskTrace.of(root, () -> cold.take(root.resolve("hot/f"), file)))
-                    .map(step -> step.replaceFirst("\\.crc-\\w+", ""))
-                    .containsExactly("write cold.drafts/f.draft", "sync cold.drafts/f.draft", "sync cold", "sync hot");
-        }
-    }
+    
 
     private static FileRef finish(FileStore.Sink sink) {
         try (sink) {

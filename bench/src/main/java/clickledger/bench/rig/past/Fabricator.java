@@ -1,5 +1,6 @@
 package clickledger.bench.rig.past;
 
+import clickledger.storage.disk.ColdLinks;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.ColdProgress;
@@ -12,7 +13,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +67,7 @@ public final class Fabricator {
             var earlier = CompletableFuture.supplyAsync(() -> standIns.writeManifests(clicks), pool);
             Step.runSideBySide(List.of(
                     () -> standIns.linkHot(clicks.directory(), cold, coldDays),
-                    () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdFolder.coldName(file))),
+                    () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdLinks.coldName(file))),
                     this::bill));
             installClicks(earlier.join(), real.join());
         }
@@ -105,7 +105,7 @@ public final class Fabricator {
         Checkpoint ledger = billed.ledger();
         Path cold = coldFolder(LEDGER);
         for (FileRef file : billed.cold()) {
-            Path moved = Files.move(hot.resolve(file.name()), cold.resolve(ColdFolder.coldName(file)));
+            Path moved = Files.move(hot.resolve(file.name()), cold.resolve(ColdLinks.coldName(file)));
             Files.createSymbolicLink(hot.resolve(file.name()), hot.relativize(moved));
         }
         seeding.install(LEDGER, ledger.state(), ledger.files());

@@ -1,5 +1,6 @@
 package clickledger.bench.rig.past;
 
+import clickledger.storage.disk.ColdLinks;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchiveState;
@@ -8,7 +9,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ final class StandIns {
         for (int day = 0; day < past.firstRealDay(); day++) {
             Maker first = day < coldDays
                     ? (path, file, _) ->
-                            Files.createSymbolicLink(path, hot.relativize(cold.resolve(ColdFolder.coldName(file))))
+                            Files.createSymbolicLink(path, hot.relativize(cold.resolve(ColdLinks.coldName(file))))
                     : (path, _, content) -> Files.write(path, content);
             link(day, file -> hot.resolve(file.name()), first);
         }

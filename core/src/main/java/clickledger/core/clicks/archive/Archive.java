@@ -49,8 +49,8 @@ public final class Archive {
     private final LocalCopies copies;
     private final LogDigests digests;
     private final SegmentChecks checks;
-    private final Backfill backfill;
-    private final CarriedFiles carried;
+    private final SegmentFetcher fetcher;
+    private final RecountEvidence carried;
     private final DayCloser dayCloser;
     private final long listedAtStart;
 
@@ -71,10 +71,10 @@ public final class Archive {
         digests = new LogDigests(catalog.rolledCount(), copies.unsettled());
         checks = new SegmentChecks(
                 context, format, catalog, copies, digests, context.loop().elapsedMs());
-        carried = new CarriedFiles(context, state, this::closeDayIfDue);
+        carried = new RecountEvidence(context, state, this::closeDayIfDue);
         dayCloser = new DayCloser(context, catalog, copies, carried, this::archivedThroughMs);
-        backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
-        backfill.wake();
+        fetcher = new SegmentFetcher(context, catalog, copies, dayCloser::closeIfDue);
+        fetcher.wake();
     }
 
     /** Call it while applying the entry that rolled the segment. */
@@ -96,12 +96,12 @@ public final class Archive {
             }
         }
         digests.forgetBefore(catalog.listedCount());
-        backfill.wake();
+        fetcher.wake();
         context.loop().execute(dayCloser::closeIfDue);
         wakeLister();
     }
 
-    public void apply(CarriedFiles.Kept entry) {
+    public void apply(RecountEvidence.Kept entry) {
         carried.apply(entry, catalog.rolledCount());
     }
 
@@ -138,9 +138,9 @@ public final class Archive {
                 onceRolled(segment.number(), ROLL_POLLS, () -> checks.check(segment));
             case CopySegment(ArchivedSegment segment, int fromNode) ->
                 checks.requireNoSoundRival(segment).thenCompose(_ -> copies.copy(segment, fromNode));
-            case CarriedFiles.Keep keep -> carried.keep(keep);
-            case CarriedFiles.Copy copy -> carried.copy(copy);
-            case CarriedFiles.AskKept ask -> carried.areKept(ask, catalog.days());
+            case RecountEvidence.Keep keep -> carried.keep(keep);
+            case RecountEvidence.Copy copy -> carried.copy(copy);
+            case RecountEvidence.AskKept ask -> carried.areKept(ask, catalog.days());
             default ->
                 refuse(
                         Refusal.Code.INVALID,

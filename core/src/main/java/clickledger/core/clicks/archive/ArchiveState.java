@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The archive's part of a checkpoint.
  *
  * @param listed the segments that follow those of the days
- * @param carried the {@link CarriedFiles} that no day names yet; null if there are none
+ * @param carried the {@link RecountEvidence} that no day names yet; null if there are none
  */
 public record ArchiveState(
         List<Day> days,

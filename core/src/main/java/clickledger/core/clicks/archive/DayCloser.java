@@ -11,7 +11,7 @@ final class DayCloser {
     private final ReplicaContext context;
     private final Catalog catalog;
     private final LocalCopies copies;
-    private final CarriedFiles carried;
+    private final RecountEvidence carried;
     private final LongSupplier archivedThroughMs;
     private boolean writing;
 
@@ -19,7 +19,7 @@ final class DayCloser {
             ReplicaContext context,
             Catalog catalog,
             LocalCopies copies,
-            CarriedFiles carried,
+            RecountEvidence carried,
             LongSupplier archivedThroughMs) {
         this.context = context;
         this.catalog = catalog;

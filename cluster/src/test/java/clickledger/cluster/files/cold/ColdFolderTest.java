@@ -1,5 +1,11 @@
-package clickledger.storage.disk;
+package clickledger.cluster.files.cold;
 
+import clickledger.storage.disk.WriteThrottle;
+import java.util.SplittableRandom;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.testkit.DiskTrace;
+import clickledger.storage.disk.DiskFileStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +126,28 @@ class ColdFolderTest {
     }
 
     @Test
+    void aColdCopyIsDurableBeforeTheLinkThatReplacesTheFile() throws IOException {
+        Files.createDirectory(folder.resolve("cold"));
+        Files.createDirectory(folder.resolve("cold.drafts"));
+
+        assertThat(DiskTrace.of(folder, () -> move(folder.resolve("cold"))))
+                .map(step -> step.replaceFirst("\\.crc-\\w+", ""))
+                .containsExactly("write cold.drafts/old.draft", "sync cold.drafts/old.draft", "sync cold", "sync data/files");
+    }
+
+    @Test
+    void aFileThatTheStoreDoesNotTakeStaysWhereItIs() {
+        SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
+        disk.setFull(true);
+        ColdFolder cold = new ColdFolder(folder.resolve("cold"), data, new FolderBlobStore(disk, name -> name + ".drafts"));
+
+        assertThatThrownBy(() -> cold.take(hot, file)).hasMessageContaining("No space left");
+
+        assertThat(Files.isSymbolicLink(hot)).isFalse();
+        assertThat(hot).hasBinaryContent(CONTENT);
+    }
+
+    @Test
     void aDamagedFileStaysWhereItIs() throws IOException {
         Files.write(hot, new byte[] {1, 2, 4});
 
@@ -176,7 +204,7 @@ class ColdFolderTest {
     void aLargeFileMovesWithoutTheDataDisksTurn() throws IOException {
         try (DiskFileStore store = new DiskFileStore(hot.getParent());
                 FileStore.Sink sink = store.create("old")) {
-            sink.write(new byte[3 * Turns.PIECE_BYTES]);
+            sink.write(new byte[3 * WriteThrottle.PIECE_BYTES]);
             file = sink.finish();
         }
         FutureTask<Path> moving = new FutureTask<>(() -> {
@@ -184,7 +212,7 @@ class ColdFolderTest {
             return hot;
         });
 
-        Turns.take(() -> {
+        WriteThrottle.take(() -> {
             Thread.ofPlatform().daemon().start(moving);
             assertThat(moving).succeedsWithin(Duration.ofMinutes(1));
         });
@@ -221,8 +249,6 @@ class ColdFolderTest {
     }
 
     private void move(Path to) throws IOException {
-        try (ColdFolder cold = new ColdFolder(to, data)) {
-            cold.take(hot, file);
-        }
+        new ColdFolder(to, data).take(hot, file);
     }
 }

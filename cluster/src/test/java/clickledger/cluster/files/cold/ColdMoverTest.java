@@ -1,4 +1,4 @@
-package clickledger.server.admin.retention;
+package clickledger.cluster.files.cold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;

@@ -1,4 +1,4 @@
-package clickledger.server.admin.retention;
+package clickledger.cluster.files.cold;
 
 import clickledger.cluster.files.ColdProgress;
 import clickledger.cluster.files.ColdProgress.Position;
@@ -15,7 +15,6 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -276,7 +275,7 @@ final class ColdMover {
         }
         label.require();
         int moved = 0;
-        try (ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir)) {
+        ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir);
             for (FileRef file : due) {
                 // The disk may go at any time, and an earlier release may have left the same folders beneath it.
                 label.require();
@@ -288,10 +287,9 @@ final class ColdMover {
                     }
                 } catch (DamagedFileException _) {
                     host.reportDamage(shard, file.name());
-                }
-            }
-        }
-        return moved;
+}
+}
+ return moved;
     }
 
     private Path coldDirOf(ShardId shard) {

@@ -1,4 +1,4 @@
-package clickledger.server.admin.retention;
+package clickledger.cluster.files.cold;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package clickledger.server.admin.retention;
+package clickledger.cluster.files.cold;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each {@link CarriedFile} as long as the archive. A recount leaves it in one replica's folder. The leader has a
  * majority copy it and then logs it, and the other replicas fetch it when they apply that. Call it on the loop.
  */
-public final class CarriedFiles {
+public final class RecountEvidence {
     /** Asks the leader to make files of one replica part of the archive. It is safe to repeat. */
     @Format(value = "archive.keep-carried", since = 1)
     public record Keep(List<FileRef> files, int fromNode) implements Request<Done> {}
@@ -49,7 +49,7 @@ public final class CarriedFiles {
     @Format(value = "click.log.carried", since = 1)
     public record Kept(List<FileRef> files) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(CarriedFiles.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RecountEvidence.class);
     private static final long COPY_TIMEOUT_MS = 8000;
     private static final long PAUSE_MS = 500;
 
@@ -72,7 +72,7 @@ public final class CarriedFiles {
     private final Set<FileRef> overdue = ConcurrentHashMap.newKeySet();
 
     /** @param afterEach runs whenever a listed file has arrived */
-    CarriedFiles(ReplicaContext context, ArchiveState state, Runnable afterEach) {
+    RecountEvidence(ReplicaContext context, ArchiveState state, Runnable afterEach) {
         this.context = context;
         this.afterEach = afterEach;
         listed = new ArrayList<>(state.carriedOrNone());
@@ -179,7 +179,7 @@ public final class CarriedFiles {
                 stopAwaiting(file);
             }
             // The scrubber or an operator may have brought it here meanwhile.
-            List<Integer> nodes = Stream.concat(Backfill.peers(context).stream(), Stream.of(context.node()))
+            List<Integer> nodes = Stream.concat(SegmentFetcher.peers(context).stream(), Stream.of(context.node()))
                     .toList();
             context.loop()
                     .schedule(

@@ -1,6 +1,5 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
-import clickledger.cluster.files.ShardFolder;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.util.List;
@@ -9,27 +8,27 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
- * Puts off a replica's deletions of the files that its stored checkpoint or a {@link HeldCheckpoints held one} still needs.
+ * Puts off a replica's deletions of the files that its stored checkpoint or a held one still needs.
  * A crash forgets them, and the replica then deletes those files again. For any thread.
  */
-final class HeldFiles {
+public final class HeldFiles {
     private final FileStore files;
     private final ShardFolder folder;
     private final Set<String> putOff = new ConcurrentSkipListSet<>();
     private volatile List<List<FileRef>> held = List.of();
 
-    HeldFiles(FileStore files, ShardFolder folder) {
+    public HeldFiles(FileStore files, ShardFolder folder) {
         this.files = files;
         this.folder = folder;
     }
 
     /** Takes what each held checkpoint lists. It doesn't wait. */
-    void hold(List<List<FileRef>> lists) {
+    public void hold(List<List<FileRef>> lists) {
         held = lists;
     }
 
     /** It doesn't wait. */
-    boolean hasPutOff() {
+    public boolean hasPutOff() {
         return !putOff.isEmpty();
     }
 
@@ -63,7 +62,7 @@ final class HeldFiles {
         }
     }
 
-    synchronized void deleteReleased() {
+    public synchronized void deleteReleased() {
         putOff.forEach(this::deleteUnlessNeeded);
     }
 

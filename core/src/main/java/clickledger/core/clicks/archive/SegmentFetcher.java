@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Gets the listed files that this replica lacks, one segment at a time. */
-final class Backfill {
+final class SegmentFetcher {
     /** Also the head start of a copy that the leader has asked for. */
     private static final long PAUSE_MS = 500;
 
@@ -18,7 +18,7 @@ final class Backfill {
     private boolean running;
     private long lastTried = -1;
 
-    Backfill(ReplicaContext context, Catalog catalog, LocalCopies copies, Runnable afterEach) {
+    SegmentFetcher(ReplicaContext context, Catalog catalog, LocalCopies copies, Runnable afterEach) {
         this.afterEach = afterEach;
         this.context = context;
         this.catalog = catalog;

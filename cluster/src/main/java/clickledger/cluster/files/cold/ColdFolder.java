@@ -1,40 +1,45 @@
-package clickledger.storage.disk;
+package clickledger.cluster.files.cold;
 
+import clickledger.storage.disk.WorkingFiles;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.storage.disk.Durable;
+import clickledger.storage.disk.DiskFileStore;
+import clickledger.storage.disk.ColdLinks;
+import clickledger.storage.disk.ColdCalls;
+import clickledger.cluster.blob.BlobStore;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 
 /**
  * Takes one replica's old files onto another disk, and leaves a symbolic link in each one's place. So every reader, the
  * scrubber and repair go on finding them by name. A crash leaves the file in one place or in both, never in neither.
- *
- * <p>A cold file's name holds its checksum. So even a copy of the node that shares the folder can't put other bytes
- * behind a link.
  */
-public final class ColdFolder implements AutoCloseable {
-    private static final Pattern COLD_NAME = Pattern.compile(".*\\.crc-\\p{XDigit}{8}(\\.[\\w-]*)?");
+public final class ColdFolder  {
+    
 
     private final Path dataDir;
-    private final DiskFileStore store;
+    private final Path directory;
+    private final BlobStore store;
 
     /** Both paths must be absolute and normalized. */
-    public ColdFolder(Path directory, Path dataDir) throws IOException {
+    public ColdFolder(Path directory, Path dataDir) {
+        this(directory, dataDir, new FolderBlobStore(new LocalDisk(directory.resolveSibling("")), folder -> folder + ".drafts"));
+    }
+
+    /** The store holds what lies in the directory's parent. */
+    ColdFolder(Path directory, Path dataDir, BlobStore store) {
+        this.directory = directory;
         this.dataDir = dataDir;
-        store = ColdCalls.call(
-                () -> new DiskFileStore(directory, directory.resolveSibling(directory.getFileName() + ".drafts")));
+        this.store = store;
     }
 
     /** Whether the file has yet to move to that cold folder: it is on the data disk, or {@link #isElsewhere}. */
@@ -48,10 +53,10 @@ public final class ColdFolder implements AutoCloseable {
         }
     }
 
-    /** Whether it is a link into an earlier cold folder, one that misses its target, or {@link #isUnvouched}. */
+    /** Whether it is a link into an earlier cold folder, one that misses its target, or {@link ColdLinks#isUnvouched}. */
     public static boolean isElsewhere(Path file, Path directory) throws IOException {
         return Files.isSymbolicLink(file)
-                && (isUnvouched(file)
+                && (ColdLinks.isUnvouched(file)
                         || !directory.equals(targetOf(file).getParent())
                         || goesAstray(file, Files.readSymbolicLink(file)));
     }
@@ -67,20 +72,7 @@ public final class ColdFolder implements AutoCloseable {
         return !Files.isSameFile(top, top.normalize());
     }
 
-    /**
-     * Whether it is a link to a name without a checksum. Anyone who shares the folder may have written that file, or
-     * need it. So it must be read through before it is believed, and is never deleted.
-     */
-    public static boolean isUnvouched(Path file) {
-        try {
-            return Files.isSymbolicLink(file)
-                    && !COLD_NAME
-                            .matcher(Files.readSymbolicLink(file).toString())
-                            .matches();
-        } catch (IOException _) {
-            return true;
-        }
-    }
+    
 
     /**
      * Moves one file, or throws {@link DamagedFileException} if it hasn't the expected bytes. It returns false for a link whose
@@ -91,27 +83,20 @@ public final class ColdFolder implements AutoCloseable {
         if (earlier != null && !ColdCalls.call(() -> Files.isRegularFile(earlier))) {
             return false;
         }
-        String name = coldName(expected);
-        // It takes no turn, or the data disk's large files would all wait for the cold disk.
-        DraftFile.Opener opener = path -> new DraftFile.Cached(
-                path,
-                piece -> ColdCalls.call(() -> {
-                    piece.write();
-                    return path;
-                }));
-        try (FileStore.Sink sink = ColdCalls.call(() -> store.create(name, opener))) {
-            CRC32C crc = new CRC32C();
-            if (copy(earlier == null ? hot : earlier, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
-                    || (int) crc.getValue() != expected.crc32c()) {
-                if (isUnvouched(hot)) {
-                    // It may be a sound file of another cluster, which passes every check that a reader makes.
-                    Files.delete(hot);
-                }
-                throw new DamagedFileException(expected.name(), "it fails its checksum");
+        String name = ColdLinks.coldName(expected);
+        String key = directory.getFileName() + "/" + name;
+        try {
+            store.upload(key, expected, out -> Files.copy(earlier == null ? hot : earlier, out));
+        } catch (DamagedFileException _) {
+            if (ColdLinks.isUnvouched(hot)) {
+                // It may be a sound file of another cluster, which passes every check that a reader makes.
+                Files.delete(hot);
             }
-            ColdCalls.call(sink::finish);
+            throw new DamagedFileException(expected.name(), "it fails its checksum");
+        } catch (AccessDeniedException e) {
+            // A file that can never be opened needs a repair too, and must not hold up the others.
+            throw new DamagedFileException(expected.name(), e.toString());
         }
-        Path directory = store.directory();
         Path cold = directory.resolve(name);
         Path folder = hot.toAbsolutePath().normalize().resolveSibling("");
         Path drafts = Files.createDirectories(WorkingFiles.draftsOf(folder));
@@ -122,7 +107,7 @@ public final class ColdFolder implements AutoCloseable {
         if (!isDue(hot, directory)) {
             // The replica has merged the file into another meanwhile.
             Files.delete(link);
-            store.delete(name);
+            store.delete(key);
             return true;
         }
         Durable.move(link, hot);
@@ -135,7 +120,7 @@ public final class ColdFolder implements AutoCloseable {
 
     private boolean isOwn(Path coldFile) {
         return coldFile.startsWith(dataDir)
-                && COLD_NAME.matcher(coldFile.toString()).matches();
+                && ColdLinks.hasChecksum(coldFile);
     }
 
     private static Path targetOf(Path link) throws IOException {
@@ -144,27 +129,5 @@ public final class ColdFolder implements AutoCloseable {
                 .normalize();
     }
 
-    /** A file that can never be opened needs a repair too, and must not hold up the others. */
-    private static long copy(Path hot, OutputStream out) throws IOException {
-        try {
-            return Files.copy(hot, out);
-        } catch (AccessDeniedException e) {
-            throw new DamagedFileException(hot.getFileName().toString(), e.toString());
-        }
-    }
-
-    /** The checksum goes before the extension, so that patterns such as {@code attempts-*.parquet} still match. */
-    public static String coldName(FileRef file) {
-        int dot = file.name().lastIndexOf('.');
-        return new StringBuilder(file.name())
-                .insert(
-                        dot < 0 ? file.name().length() : dot,
-                        ".crc-" + HexFormat.of().toHexDigits(file.crc32c()))
-                .toString();
-    }
-
-    @Override
-    public void close() {
-        store.close();
-    }
+    
 }

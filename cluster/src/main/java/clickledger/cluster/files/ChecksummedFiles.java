@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.files;
 
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * @param held takes the deletions
  * @param written gets the name and the checksum of each finished file, on the thread that wrote it
  */
-record ChecksummedFiles(FileStore files, HeldFiles held, ObjLongConsumer<String> written) implements FileStore {
+public record ChecksummedFiles(FileStore files, HeldFiles held, ObjLongConsumer<String> written) implements FileStore {
     @Override
     public Sink create(String name) {
         held.keep(name);

@@ -1,0 +1,94 @@
+package clickledger.cluster.blob;
+
+import java.io.OutputStream;
+import java.util.Optional;
+import java.util.List;
+import java.io.IOException;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.DamagedFileException;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import clickledger.cluster.machine.UnreadableException;
+/**
+ * Keeps backups and cold files: whole objects, under keys with slashes. It asks for nothing that a bucket can't do. Every call may
+ * wait, and is safe for any thread. One process writes at a time, and any number may read.
+ *
+ * <p>An {@link UnreadableException} means that stored bytes are lost. Any other failure may pass.
+ */
+public interface BlobStore {
+    /** For an object of any size, whose key has a slash. It appears whole and durably, in place of any other, or not at all. */
+    FileStore.Sink create(String key) throws IOException;
+
+    /** The same for a small one, which only its owner may read. */
+    void put(String key, byte[] content) throws IOException;
+
+    /** A small object, or nothing if there is none. */
+    Optional<byte[]> get(String key) throws IOException;
+
+    /** Exactly {@code length} bytes, unchecked. */
+    byte[] get(String key, long offset, int length) throws IOException;
+
+    /** It is -1 if there is no such object. */
+    long sizeBytes(String key) throws IOException;
+
+    /** What follows the prefix and a slash in any key, up to the next slash, sorted. The prefix of all keys is {@code ""}. */
+    List<String> list(String prefix) throws IOException;
+
+    /** Gives an object an unused key, even if the store is full. A crash may leave it under both. */
+    void move(String from, String to) throws IOException;
+
+    /** It is no error if there is none. */
+    void delete(String key) throws IOException;
+
+    /** How a message names the object to an operator. */
+    String describe(String key);
+
+    /** Gives a file's bytes, or throws. */
+    interface Source {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    /** Stores the object only if the source gives exactly that file, and otherwise throws {@link DamagedFileException}. */
+    default void upload(String key, FileRef file, Source source) throws IOException {
+        try (FileStore.Sink sink = create(key)) {
+            copyChecked(key, file, source, sink);
+            sink.finish();
+        }
+    }
+
+    /** Throws {@link DamagedFileException} unless the object is exactly that file. It may have written some of it by then. */
+    default void download(String key, FileRef file, OutputStream into) throws IOException {
+        long sizeBytes = sizeBytes(key);
+        if (sizeBytes != file.sizeBytes()) {
+            throw new DamagedFileException(describe(key), sizeBytes < 0 ? "it is missing" : "it has another size");
+        }
+        int pieceBytes = 1 << 20;
+        copyChecked(key, file, out -> {
+            for (long offset = 0; offset < sizeBytes; offset += pieceBytes) {
+                out.write(get(key, offset, (int) Math.min(pieceBytes, sizeBytes - offset)));
+            }
+        }, into);
+    }
+
+    private void copyChecked(String key, FileRef file, Source source, OutputStream into) throws IOException {
+        var checked = new CheckedOutputStream(into, new CRC32C()) {
+            long sizeBytes;
+
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                super.write(bytes, offset, length);
+                sizeBytes += length;
+            }
+        };
+        source.writeTo(checked);
+        if (checked.sizeBytes != file.sizeBytes() || (int) checked.getChecksum().getValue() != file.crc32c()) {
+            throw new DamagedFileException(describe(key), "it fails its checksum");
+        }
+    }
+}
