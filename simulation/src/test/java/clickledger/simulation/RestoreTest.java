@@ -9,7 +9,9 @@ import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.backup.Gap;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -188,15 +190,16 @@ class RestoreTest {
             Schedule restored = new Schedule(seed);
             restored.world().restore(restore);
             restored.continueFrom(old, throughMs, confirmedBefore.get(name));
-            acceptGap(restored.world(), throughMs);
+            accept(restored.world(), new Gap.Accept(throughMs, "test"));
+            accept(restored.world(), new TokenRequests.AcceptRestored("test"));
             restored.run();
         }
 
-        private static void acceptGap(World world, long throughMs) {
+        private static void accept(World world, Request<?> acceptance) {
             var _ = world.outside()
-                    .callLeader(ShardId.CONTROL, new Gap.Accept(throughMs, "test"), 2000)
+                    .callLeader(ShardId.CONTROL, acceptance, 2000)
                     .exceptionally(_ -> {
-                        world.scheduler().after(500, () -> acceptGap(world, throughMs));
+                        world.scheduler().after(500, () -> accept(world, acceptance));
                         return null;
                     });
         }

@@ -1,11 +1,11 @@
 package clickledger.cli.backup;
 
-import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.server.admin.auth.Secrets;

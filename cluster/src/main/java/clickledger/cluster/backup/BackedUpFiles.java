@@ -1,7 +1,7 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.ScrubProgress;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -24,7 +24,6 @@ import java.util.regex.Pattern;
  * the checkpoints that were copied and are in no snapshot.
  */
 record BackedUpFiles(BlobStore store, ShardId shard) {
-    
 
     @Format("backup.candidates")
     private record Candidates(List<FileRef> files) {}
@@ -33,14 +32,12 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     static final String SCRUBBED = "scrubbed";
 
     private static final int FORMAT = 1;
-    
+
     private static final Pattern OWN_NAME = Pattern.compile("(\\d{1,18})-([0-9a-f]{8})-(.+)");
 
     static boolean isOwn(String name) {
         return OWN_NAME.matcher(name).matches();
     }
-
-    
 
     /** Without {@code readThrough} it trusts a file that has the right size. */
     boolean has(FileRef file, boolean readThrough) {
@@ -49,7 +46,7 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
                 check(file);
             }
             return store.sizeBytes(path(file)) == file.sizeBytes();
-        } catch (IOException |  DamagedFileException _) {
+        } catch (IOException | DamagedFileException _) {
             return false;
         }
     }
@@ -60,8 +57,8 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
 
     /** The file appears only if the source gives exactly its bytes. */
     void add(FileRef file, BlobStore.Source source) throws IOException {
- store.upload(path(file), file, source);
- }
+        store.upload(path(file), file, source);
+    }
 
     void restore(FileRef file, FileStore into) throws IOException {
         try (FileStore.Sink sink = into.create(file.name())) {

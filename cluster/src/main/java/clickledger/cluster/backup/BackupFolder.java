@@ -1,9 +1,8 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.blob.SmallBlob;
-import clickledger.cluster.blob.FolderBlobStore;
-import clickledger.storage.disk.Durable;
 import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.machine.Disk;
@@ -15,6 +14,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -293,10 +293,14 @@ public record BackupFolder(BlobStore store) {
     }
 
     private void deleteDropped(String file, Map<ShardId, Set<FileRef>> kept) throws IOException {
-        Snapshot snapshot = SmallBlob.readUnlessDamaged(store, file, FORMAT, Snapshot.class).map(Migration::snapshot).orElse(null);
+        Snapshot snapshot = SmallBlob.readUnlessDamaged(store, file, FORMAT, Snapshot.class)
+                .map(Migration::snapshot)
+                .orElse(null);
         if (snapshot != null) {
             for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
-                files(shard.getKey()).deleteUnless(shard.getValue(), snapshot.of(shard.getKey()).files());
+                files(shard.getKey())
+                        .deleteUnless(
+                                shard.getValue(), snapshot.of(shard.getKey()).files());
             }
         }
         store.delete(file);

@@ -1,11 +1,11 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.files.cold.ColdFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.Seeding;
+import clickledger.cluster.files.cold.ColdFolder;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.control.ControlSnapshot;
@@ -108,7 +108,7 @@ final class ColdSeeding implements Restore.Placing, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        
+
         if (!folders.isEmpty()) {
             try (Stream<Path> paths = Files.walk(config.coldDir())) {
                 for (Path path : (Iterable<Path>) paths::iterator) {

@@ -79,8 +79,7 @@ final class ShardBackup {
             files.mayBecomeUnneeded(checkpoint.files());
             // The replicas may drop any of these soon, but never what a part names.
             List<FileRef> present = wanted.stream()
-                    .filter(file ->
-                            get(new NamedFile(file, file)) && !lacking.contains(new NamedFile(file, file)))
+                    .filter(file -> get(new NamedFile(file, file)) && !lacking.contains(new NamedFile(file, file)))
                     .toList();
             for (FileRef listed : present) {
                 long failed = namedBy(listed).stream()

@@ -1,15 +1,16 @@
 package clickledger.cluster.blob;
 
-import java.io.OutputStream;
-import java.util.Optional;
-import java.util.List;
-import java.io.IOException;
-import clickledger.core.io.FileStore;
-import clickledger.core.io.FileRef;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
-import clickledger.cluster.machine.UnreadableException;
+
 /**
  * Keeps backups and cold files: whole objects, under keys with slashes. It asks for nothing that a bucket can't do. Every call may
  * wait, and is safe for any thread. One process writes at a time, and any number may read.
@@ -64,11 +65,15 @@ public interface BlobStore {
             throw new DamagedFileException(describe(key), sizeBytes < 0 ? "it is missing" : "it has another size");
         }
         int pieceBytes = 1 << 20;
-        copyChecked(key, file, out -> {
-            for (long offset = 0; offset < sizeBytes; offset += pieceBytes) {
-                out.write(get(key, offset, (int) Math.min(pieceBytes, sizeBytes - offset)));
-            }
-        }, into);
+        copyChecked(
+                key,
+                file,
+                out -> {
+                    for (long offset = 0; offset < sizeBytes; offset += pieceBytes) {
+                        out.write(get(key, offset, (int) Math.min(pieceBytes, sizeBytes - offset)));
+                    }
+                },
+                into);
     }
 
     private void copyChecked(String key, FileRef file, Source source, OutputStream into) throws IOException {

@@ -1,16 +1,17 @@
 package clickledger.cluster.blob;
 
-import java.io.UncheckedIOException;
-import java.util.function.UnaryOperator;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import clickledger.core.io.FileStore;
-import clickledger.core.io.FileRef;
 import clickledger.cluster.machine.Disk;
-import java.util.concurrent.ConcurrentHashMap;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdCalls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
 /** Keeps each object as a file whose path is its key. The simulation gives it a disk that fails. */
 public final class FolderBlobStore implements BlobStore {
     private final Disk disk;
@@ -29,7 +30,8 @@ public final class FolderBlobStore implements BlobStore {
     @Override
     public FileStore.Sink create(String key) throws IOException {
         int slash = key.lastIndexOf('/');
-        FileStore.Sink sink = ColdCalls.call(() -> folders.computeIfAbsent(key.substring(0, slash), folder -> disk.openPlainStore(folder, draftsOf.apply(folder)))
+        FileStore.Sink sink = ColdCalls.call(() -> folders.computeIfAbsent(
+                        key.substring(0, slash), folder -> disk.openPlainStore(folder, draftsOf.apply(folder)))
                 .create(key.substring(slash + 1)));
         return new FileStore.Sink() {
             @Override

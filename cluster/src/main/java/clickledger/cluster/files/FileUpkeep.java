@@ -1,8 +1,5 @@
 package clickledger.cluster.files;
 
-import java.util.OptionalLong;
-import java.util.Map;
-import java.util.HashMap;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
@@ -10,8 +7,11 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -91,7 +91,9 @@ public final class FileUpkeep {
                 .filter(file -> file.name().equals(name))
                 .findAny()
                 .map(listed -> secondChecksums.computeIfAbsent(listed, file -> {
-                    lastReading = lastReading.thenCompose(_ -> check.secondChecksum(file)).exceptionally(_ -> OptionalLong.empty());
+                    lastReading = lastReading
+                            .thenCompose(_ -> check.secondChecksum(file))
+                            .exceptionally(_ -> OptionalLong.empty());
                     return lastReading;
                 }))
                 .orElseGet(() -> CompletableFuture.completedFuture(OptionalLong.empty()));

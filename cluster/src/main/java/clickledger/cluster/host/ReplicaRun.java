@@ -1,10 +1,10 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.files.HeldFiles;
-import clickledger.cluster.files.ChecksummedFiles;
 import clickledger.cluster.compare.DivergenceDetector;
+import clickledger.cluster.files.ChecksummedFiles;
 import clickledger.cluster.files.FileSet;
 import clickledger.cluster.files.FileUpkeep;
+import clickledger.cluster.files.HeldFiles;
 import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.RaftMember;

@@ -1,12 +1,12 @@
 package clickledger.cluster.machine;
 
-import clickledger.storage.disk.ColdLinks;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdCalls;
+import clickledger.storage.disk.ColdLinks;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;

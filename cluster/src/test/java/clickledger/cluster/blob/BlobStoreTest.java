@@ -1,22 +1,23 @@
 package clickledger.cluster.blob;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.SplittableRandom;
-import clickledger.cluster.machine.SimulatedDisk;
-import java.nio.file.Path;
-import clickledger.cluster.machine.LocalDisk;
-import java.io.IOException;
-import clickledger.core.io.FileRef;
-import clickledger.core.io.DamagedFileException;
-import java.util.zip.CRC32C;
-import java.io.ByteArrayOutputStream;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every store must do, so that the simulation's stands for a real one. */
 @ParameterizedClass
@@ -36,7 +37,8 @@ class BlobStoreTest {
     @BeforeEach
     void uploadAFile(@TempDir Path root) throws IOException {
         SplittableRandom random = new SplittableRandom(1);
-        store = new FolderBlobStore(simulated ? new SimulatedDisk(random) : new LocalDisk(root), folder -> folder + ".drafts");
+        store = new FolderBlobStore(
+                simulated ? new SimulatedDisk(random) : new LocalDisk(root), folder -> folder + ".drafts");
         random.nextBytes(content);
         CRC32C crc = new CRC32C();
         crc.update(content);
@@ -62,8 +64,10 @@ class BlobStoreTest {
 
     @Test
     void anUploadThatFailsOrHasOtherBytesReplacesNothing() throws IOException {
-        assertThatThrownBy(() -> store.upload(KEY, file, out -> out.write(new byte[content.length]))).isInstanceOf(DamagedFileException.class);
-        assertThatThrownBy(() -> store.upload(KEY, new FileRef("file", 1, 0), _ -> {})).isInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(() -> store.upload(KEY, file, out -> out.write(new byte[content.length])))
+                .isInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(() -> store.upload(KEY, new FileRef("file", 1, 0), _ -> {}))
+                .isInstanceOf(DamagedFileException.class);
         assertThatThrownBy(() -> store.upload(KEY, file, out -> {
                     out.write(content, 0, 1 << 20);
                     throw new IOException("the source is gone");

@@ -144,7 +144,8 @@ class LocalDiskTest {
         Path folder = Files.createDirectory(root.resolve("plain"));
         Files.createFile(folder.resolve("old"));
 
-        try (FileStore.Sink sink = new LocalDisk(root).openPlainStore("plain", "plain/.drafts").create("new")) {
+        try (FileStore.Sink sink =
+                new LocalDisk(root).openPlainStore("plain", "plain/.drafts").create("new")) {
             sink.finish();
         }
 

@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
-import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.archive.Listing;
+import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;

@@ -1,10 +1,10 @@
 package clickledger.server.node;
 
-import clickledger.cluster.files.cold.Retention;
-import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.files.cold.ColdLabel;
+import clickledger.cluster.files.cold.Retention;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.identity.BootFolder;
 import clickledger.cluster.identity.DataFolder;

@@ -1,9 +1,8 @@
 package clickledger.storage.disk;
 
-import java.io.UncheckedIOException;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -11,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * The process's calls to a cold disk, which may be a share that hangs. Nothing ends such a call, so a thread that others need

@@ -1,11 +1,12 @@
 package clickledger.storage.disk;
 
-import java.util.regex.Pattern;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.HexFormat;
-import java.nio.file.Files;
 import clickledger.core.io.FileRef;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
 /**
  * The symbolic links that stand for cold files in a replica's folder. A cold file's name holds its checksum. So even a copy of the
  * node that shares the cold folder can't put other bytes behind a link.
@@ -19,7 +20,9 @@ public final class ColdLinks {
     public static String coldName(FileRef file) {
         int dot = file.name().lastIndexOf('.');
         return new StringBuilder(file.name())
-                .insert(dot < 0 ? file.name().length() : dot, ".crc-" + HexFormat.of().toHexDigits(file.crc32c()))
+                .insert(
+                        dot < 0 ? file.name().length() : dot,
+                        ".crc-" + HexFormat.of().toHexDigits(file.crc32c()))
                 .toString();
     }
 

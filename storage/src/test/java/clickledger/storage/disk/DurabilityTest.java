@@ -38,8 +38,6 @@ class DurabilityTest {
                 .containsExactly("sync .", "sync a", "sync a/b");
     }
 
-    
-
     private static FileRef finish(FileStore.Sink sink) {
         try (sink) {
             sink.write(new byte[5000]);

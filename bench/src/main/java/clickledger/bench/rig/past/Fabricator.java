@@ -1,6 +1,5 @@
 package clickledger.bench.rig.past;
 
-import clickledger.storage.disk.ColdLinks;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.ColdProgress;
@@ -13,6 +12,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdLinks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

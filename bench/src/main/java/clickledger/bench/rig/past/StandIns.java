@@ -1,6 +1,5 @@
 package clickledger.bench.rig.past;
 
-import clickledger.storage.disk.ColdLinks;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchiveState;
@@ -9,6 +8,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdLinks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,17 +1,17 @@
 package clickledger.cluster.files.cold;
 
-import clickledger.storage.disk.WorkingFiles;
-import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.blob.FolderBlobStore;
-import clickledger.storage.disk.Durable;
-import clickledger.storage.disk.DiskFileStore;
-import clickledger.storage.disk.ColdLinks;
-import clickledger.storage.disk.ColdCalls;
-import clickledger.cluster.blob.BlobStore;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.storage.disk.ColdCalls;
+import clickledger.storage.disk.ColdLinks;
+import clickledger.storage.disk.DiskFileStore;
+import clickledger.storage.disk.Durable;
+import clickledger.storage.disk.WorkingFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -23,8 +23,7 @@ import java.nio.file.attribute.BasicFileAttributes;
  * Takes one replica's old files onto another disk, and leaves a symbolic link in each one's place. So every reader, the
  * scrubber and repair go on finding them by name. A crash leaves the file in one place or in both, never in neither.
  */
-public final class ColdFolder  {
-    
+public final class ColdFolder {
 
     private final Path dataDir;
     private final Path directory;
@@ -32,7 +31,10 @@ public final class ColdFolder  {
 
     /** Both paths must be absolute and normalized. */
     public ColdFolder(Path directory, Path dataDir) {
-        this(directory, dataDir, new FolderBlobStore(new LocalDisk(directory.resolveSibling("")), folder -> folder + ".drafts"));
+        this(
+                directory,
+                dataDir,
+                new FolderBlobStore(new LocalDisk(directory.resolveSibling("")), folder -> folder + ".drafts"));
     }
 
     /** The store holds what lies in the directory's parent. */
@@ -71,8 +73,6 @@ public final class ColdFolder  {
         }
         return !Files.isSameFile(top, top.normalize());
     }
-
-    
 
     /**
      * Moves one file, or throws {@link DamagedFileException} if it hasn't the expected bytes. It returns false for a link whose
@@ -119,8 +119,7 @@ public final class ColdFolder  {
     }
 
     private boolean isOwn(Path coldFile) {
-        return coldFile.startsWith(dataDir)
-                && ColdLinks.hasChecksum(coldFile);
+        return coldFile.startsWith(dataDir) && ColdLinks.hasChecksum(coldFile);
     }
 
     private static Path targetOf(Path link) throws IOException {
@@ -128,6 +127,4 @@ public final class ColdFolder  {
                 .resolveSibling(Files.readSymbolicLink(link))
                 .normalize();
     }
-
-    
 }

@@ -276,20 +276,20 @@ final class ColdMover {
         label.require();
         int moved = 0;
         ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir);
-            for (FileRef file : due) {
-                // The disk may go at any time, and an earlier release may have left the same folders beneath it.
-                label.require();
-                try {
-                    if (cold.take(host.file(shard, file.name()), file)) {
-                        moved++;
-                    } else {
-                        metAbsentFile = true;
-                    }
-                } catch (DamagedFileException _) {
-                    host.reportDamage(shard, file.name());
-}
-}
- return moved;
+        for (FileRef file : due) {
+            // The disk may go at any time, and an earlier release may have left the same folders beneath it.
+            label.require();
+            try {
+                if (cold.take(host.file(shard, file.name()), file)) {
+                    moved++;
+                } else {
+                    metAbsentFile = true;
+                }
+            } catch (DamagedFileException _) {
+                host.reportDamage(shard, file.name());
+            }
+        }
+        return moved;
     }
 
     private Path coldDirOf(ShardId shard) {

@@ -1,22 +1,22 @@
 package clickledger.cluster.files.cold;
 
-import clickledger.storage.disk.WriteThrottle;
-import java.util.SplittableRandom;
-import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.blob.FolderBlobStore;
-import clickledger.testkit.DiskTrace;
-import clickledger.storage.disk.DiskFileStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.storage.disk.DiskFileStore;
+import clickledger.storage.disk.WriteThrottle;
+import clickledger.testkit.DiskTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,14 +132,16 @@ class ColdFolderTest {
 
         assertThat(DiskTrace.of(folder, () -> move(folder.resolve("cold"))))
                 .map(step -> step.replaceFirst("\\.crc-\\w+", ""))
-                .containsExactly("write cold.drafts/old.draft", "sync cold.drafts/old.draft", "sync cold", "sync data/files");
+                .containsExactly(
+                        "write cold.drafts/old.draft", "sync cold.drafts/old.draft", "sync cold", "sync data/files");
     }
 
     @Test
     void aFileThatTheStoreDoesNotTakeStaysWhereItIs() {
         SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
         disk.setFull(true);
-        ColdFolder cold = new ColdFolder(folder.resolve("cold"), data, new FolderBlobStore(disk, name -> name + ".drafts"));
+        ColdFolder cold =
+                new ColdFolder(folder.resolve("cold"), data, new FolderBlobStore(disk, name -> name + ".drafts"));
 
         assertThatThrownBy(() -> cold.take(hot, file)).hasMessageContaining("No space left");
 
