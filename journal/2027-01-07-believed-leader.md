@@ -1,5 +1,7 @@
 # A leader's wrong value was shown until it was mended
 
+Superseded in part by [Replicas are compared by one rule](decisions/comparing-replicas.md).
+
 **Found by** the simulation, and by a reading of the manual's limits, made by a model. It has not been seen on real nodes, since it takes a wrong value in a leader's memory.
 
 **How it showed.** `BelievedLeaderTest` has a test for each form, and all four failed. No bill was wrong in any of them.

@@ -1,5 +1,7 @@
 # A wrong value that was copied before it was compared
 
+Superseded in part by [Replicas are compared by one rule](decisions/comparing-replicas.md).
+
 **Found by** the simulation: at 62b83da, 10 of the 3,600 runs of `WrongStateTest -Dwrong.schedules=120` failed, and in two a day never sealed. It has not been seen on real nodes, since it takes a wrong value in a replica's memory.
 Any new message moves every later event of a seed, so those runs can't be pinned. `SpreadingStateTest` forces the cause instead.
 

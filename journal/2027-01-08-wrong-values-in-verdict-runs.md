@@ -1,5 +1,7 @@
 # Three wrong values around verdict runs are not mended cleanly
 
+Superseded by [Replicas are compared by one rule](decisions/comparing-replicas.md).
+
 **Found by** 4 of 3,840 runs of `WrongStateTest` with `-Dwrong.seed=88000000 -Dwrong.schedules=120`. The 3,840 from seed 0 pass. All are open, and none has been shown on the real programs.
 
 | case | how it showed | test |
