@@ -142,7 +142,12 @@ final class ForkSchedule {
 
     /** The same, but the witness is away until its clicks are too old to bill. */
     void returnAfterADay() {
-        fork(() -> time.advanceTo(time.nowMs() + 25 * HOUR_MS), true);
+        fork(
+                () -> {
+                    time.advanceTo(time.nowMs() + 25 * HOUR_MS);
+                    scheduler.runFor(3000);
+                },
+                true);
         awaitReturn();
         assertThat(operator.resend().tooOld()).isPositive();
         witness.crash();
@@ -228,7 +233,7 @@ final class ForkSchedule {
         audit();
     }
 
-    /** @param provably whether a later entry in each shard shows that the lost writes were committed */
+    /** @param provably whether two more writes follow, so that one is sure to be lost, and is shown to have been committed */
     private void fork(Runnable whileTheWitnessIsAway, boolean provably) {
         awaitReady(world.nodes());
         write();
@@ -236,8 +241,10 @@ final class ForkSchedule {
         SimulatedDisk oldData = forgetful.dataDisk().copy();
         SimulatedDisk oldConfig = forgetful.configDisk().copy();
         write();
-        if (provably) {
-            time.advanceTo(time.nowMs() + 1);
+        for (int more = provably ? 2 : 0; more > 0; more--) {
+            writers.sendAttempts(
+                    List.of(new Attempt("lost" + more, 1, 1, world.spec().createdAtMs(), 1000, null)));
+            await("a write is confirmed", writers::allAnswered);
         }
         world.network().heal();
         world.network().isolate(witness);

@@ -178,6 +178,7 @@ class LayeringTest {
                         "clickledger.core..",
                         "clickledger.storage..",
                         "clickledger.cluster.group..",
+                        "clickledger.cluster.life..",
                         "clickledger.cluster.log..")
                 .and()
                 .resideOutsideOfPackage("clickledger.storage.disk..");

@@ -170,19 +170,6 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
         return votersHeardOf().anyMatch(voters -> voters.contains(services.self()));
     }
 
-    /** Whether every checkpoint in reach that is at or past {@code minIndex} needs all these files, and there is one. */
-    public CompletableFuture<Boolean> allNeed(List<NamedFile> files, long minIndex) {
-        return Futures.each(sources(), this::offerOf).thenApply(offers -> {
-            List<Set<FileRef>> lists = offers.stream()
-                    .flatMap(Optional::stream)
-                    .filter(offer -> offer.checkpoint().index() >= minIndex)
-                    .map(offer -> Set.copyOf(offer.checkpoint().files()))
-                    .toList();
-            return !lists.isEmpty()
-                    && lists.stream().allMatch(listed -> files.stream().allMatch(file -> file.isAmong(listed)));
-        });
-    }
-
     /** The newest usable checkpoint in reach, if it is at or past {@code minIndex}. */
     public CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
         return offers().thenApply(offers -> offers.stream()

@@ -2,6 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.compare.ComparedReplica;
 import clickledger.cluster.compare.DivergenceDetector;
+import clickledger.cluster.life.Ending;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Quorum;
 import clickledger.core.replica.ShardId;

@@ -2,6 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.life.State.Fork;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
@@ -27,9 +28,6 @@ final class ForkWatch {
     /** @param base where the leader's log begins */
     @Format(value = "fork.answer", since = 2)
     record Answer(boolean lacksEntry, Base base, boolean hasCheckpoint) {}
-
-    /** The node whose history has won, and what it said. */
-    record Fork(int node, Answer answer) {}
 
     private final HostServices services;
     private final Consumer<Fork> onFork;
@@ -74,7 +72,7 @@ final class ForkWatch {
                     && member.status().term() == term
                     && member.log().commitIndex() == committed.index()
                     && member.estrangedLeader().equals(leader)) {
-                onFork.accept(new Fork(leader.getAsInt(), answer));
+                onFork.accept(new Fork(leader.getAsInt(), answer.base(), answer.hasCheckpoint()));
             }
         }));
     }

@@ -15,7 +15,6 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
-import java.util.HashMap;
 import java.util.Map;
 
 /** What all the replicas of a node share. */
@@ -35,38 +34,6 @@ record HostServices(
         Quarantine quarantine,
         FileServices files,
         Map<ShardId, Replays> replays) {
-    HostServices(
-            NodeConfig config,
-            Placement placement,
-            Machine machine,
-            Transport transport,
-            Peers peers,
-            Shards shards,
-            RaftNetwork raft,
-            DiskIdentity identity,
-            DiskSpace space,
-            ReadProbe reads,
-            Incidents incidents,
-            MendHistory mends,
-            Quarantine quarantine,
-            FileServices files) {
-        this(
-                config,
-                placement,
-                machine,
-                transport,
-                peers,
-                shards,
-                raft,
-                identity,
-                space,
-                reads,
-                incidents,
-                mends,
-                quarantine,
-                files,
-                new HashMap<>());
-    }
 
     /** On the node's loop. */
     Replays replaysOf(ShardId shard) {

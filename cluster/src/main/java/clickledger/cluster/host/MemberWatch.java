@@ -6,6 +6,7 @@ import clickledger.cluster.group.Fitness;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.life.Event;
 import clickledger.cluster.machine.Headway;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Futures;
@@ -118,8 +119,7 @@ final class MemberWatch {
                 && !run.awaitsFiles()
                 && !member.isInDoubt()) {
             admission = null;
-            run.setCaughtUp();
-            keeper.trust.caughtUp();
+            keeper.on(new Event.CaughtUp());
         }
     }
 
@@ -157,7 +157,7 @@ final class MemberWatch {
             return;
         }
         if (ruling.standing() == Membership.Standing.UNWANTED) {
-            keeper.unwanted();
+            keeper.on(new Event.Unwanted());
         } else if (ruling.standing() == Membership.Standing.VOTER && admission == null) {
             admission = new Admission(ruling.commitIndex(), services.nowMs());
         }

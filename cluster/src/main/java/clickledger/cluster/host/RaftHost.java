@@ -12,6 +12,7 @@ import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.RaftNetwork;
 import clickledger.cluster.identity.DiskIdentity;
+import clickledger.cluster.life.Event;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
@@ -29,6 +30,7 @@ import clickledger.core.replica.Shards;
 import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,7 +126,8 @@ public final class RaftHost implements ReplicaHost {
                         peers,
                         space,
                         new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
-                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE))));
+                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE))),
+                new HashMap<>());
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
         host.serve();
@@ -202,7 +205,7 @@ public final class RaftHost implements ReplicaHost {
                             closed = true;
                             services.raft().close();
                             List<ReplicaKeeper> running = List.copyOf(keepers.values());
-                            running.forEach(ReplicaKeeper::close);
+                            running.forEach(keeper -> keeper.on(new Event.Close()));
                             return services.quarantine()
                                     .close()
                                     .thenCompose(_ -> Futures.each(running, keeper -> keeper.finished))
@@ -222,7 +225,7 @@ public final class RaftHost implements ReplicaHost {
                         (_, ask) -> Steps.done()
                                 .thenComposeAsync(_ -> ForkWatch.answer(ask, keepers.get(ask.shard())), loop));
         services.transport().serve(Membership.Invite.class, (_, invite) -> {
-            loop.execute(() -> keep(invite.shard(), true).ifPresent(ReplicaKeeper::invited));
+            loop.execute(() -> keep(invite.shard(), true).ifPresent(keeper -> keeper.on(new Event.Invited())));
             return Steps.done();
         });
         services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
@@ -262,7 +265,7 @@ public final class RaftHost implements ReplicaHost {
                         peers.clock().agreesWithThoseRead(heard),
                         services.mends().all(),
                         keepers.values().stream()
-                                .flatMap(keeper -> keeper.trust.halt().stream())
+                                .flatMap(keeper -> keeper.halt().stream())
                                 .toList());
     }
 
@@ -272,7 +275,7 @@ public final class RaftHost implements ReplicaHost {
             keepers.put(shard, keeper);
             inDoubt.remove(shard);
             Futures.orLog(keeper.finished.thenRun(() -> keepers.remove(shard, keeper)));
-            keeper.start(diskJudged);
+            Futures.orLog(diskJudged.thenRun(() -> keeper.on(new Event.Start())));
         }
         return Optional.ofNullable(keepers.get(shard));
     }

@@ -1,21 +1,27 @@
 package clickledger.cluster.host;
 
+import static java.util.Objects.requireNonNull;
+
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.aside.ReplacedArchive;
 import clickledger.cluster.compare.ReadDigests;
 import clickledger.cluster.files.FileSet;
 import clickledger.cluster.files.FileSource;
-import clickledger.cluster.files.Outvoted;
 import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.life.Effects;
+import clickledger.cluster.life.Ending;
+import clickledger.cluster.life.Event;
+import clickledger.cluster.life.Life;
+import clickledger.cluster.life.State;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -25,30 +31,33 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
-import java.io.IOException;
+import clickledger.raft.Voters;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running on this node. Every kind of trouble has the same cure: stop the replica, put its folder right, and
- * start it again. Its Raft member goes on meanwhile, unless the trouble is with the log. It runs on the node's loop, except
- * where a method says otherwise.
+ * Joins one replica's {@link Life} to this node: it takes each step that the life enters, and reports how it ended. It runs on
+ * the node's loop, except where a method says otherwise.
  */
 final class ReplicaKeeper implements FileSource.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
-    private static final long FIRST_PAUSE_MS = 100;
-    private static final long MAX_PAUSE_MS = 3000;
-    private static final long RULING_TIMEOUT_MS = 2000;
+    private static final long ASK_TIMEOUT_MS = 2000;
+
+    /** For how long a replica that leaves waits to hear that its shard has all its rows, so that its folder can go. */
+    private static final long COMPARISON_MS = 3000;
 
     final ShardId shard;
     final ShardFolder folder;
-    final Trust trust;
 
     /** Completes when nothing touches the folder any more, because the node is stopping or the replica has been removed. */
     final CompletableFuture<Done> finished = new CompletableFuture<>();
@@ -58,24 +67,24 @@ final class ReplicaKeeper implements FileSource.Holder {
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
     private final FileSet files;
-    private final Recovery recovery;
+    private final Life life;
     private final ForkWatch forks;
 
-    /** Completes with {@code Closed} or {@code Removed}. */
-    private final CompletableFuture<Ending> last = new CompletableFuture<>();
+    /** The event that the life is taking, and those that this has caused. */
+    private final Queue<Event> events = new ArrayDeque<>();
 
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
+    private volatile boolean isDisowned;
+    private volatile @Nullable String haltReason;
 
+    private @Nullable StartAttempt attempt;
+    private CompletableFuture<?> step = Steps.done();
     private CompletableFuture<Done> pause = Steps.done();
 
     /** Where the log ended when it was last closed. */
     private Base lastEnd = Base.EMPTY;
-
-    private boolean closed;
-    private long invitedUntilMs;
-    private long pauseMs = FIRST_PAUSE_MS;
 
     ReplicaKeeper(
             HostServices services,
@@ -91,25 +100,28 @@ final class ReplicaKeeper implements FileSource.Holder {
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
         files = new FileSet(folder);
-        trust = new Trust(services, folder);
-        forks = new ForkWatch(services, this::forked);
-        recovery = new Recovery(services, files, trust);
-        invitedUntilMs = loop.elapsedMs();
+        forks = new ForkWatch(services, winner -> on(new Event.Forked(winner)));
+        life = new Life(shard, new Wiring(), LOG);
     }
 
-    /** Starts once {@code ready} has completed. */
-    void start(CompletableFuture<?> ready) {
-        Futures.whenDone(
-                CompletableFuture.anyOf(ready, last)
-                        .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
-                        .thenCompose(_ -> closeMember())
-                        .thenCompose(_ -> last.join() instanceof Ending.Removed ? deleteUntilDone() : Steps.done()),
-                (_, failure) -> {
-                    if (failure != null) {
-                        LOG.error("{} could not be put away", shard, failure);
-                    }
-                    finished.complete(Done.DONE);
-                });
+    void on(Event event) {
+        events.add(event);
+        if (events.size() > 1) {
+            return;
+        }
+        for (; !events.isEmpty(); events.remove()) {
+            try {
+                life.on(events.element(), loop.elapsedMs());
+            } catch (RuntimeException | Error e) {
+                // Memory may run out anywhere, and a life with no step under way would stand still.
+                LOG.error("{} cannot take {}", shard, events.element(), e);
+                if (step.isDone() && events.size() == 1 && events.element() instanceof Event.Outcome) {
+                    loop.schedule(RaftHost.CHECK_MS, () -> on(new Event.Failed(e)));
+                }
+            }
+            isDisowned = life.isDisowned();
+            haltReason = life.haltReason();
+        }
     }
 
     /** For any thread. */
@@ -133,43 +145,19 @@ final class ReplicaKeeper implements FileSource.Holder {
     @Override
     public @Nullable StoredCheckpoint offer() {
         StoredCheckpoint own = folder.checkpoint();
-        return trust.isDisowned() || folder.outvoted() != null ? null : own;
+        return isDisowned || folder.outvoted() != null ? null : own;
     }
 
-    void invited() {
-        invitedUntilMs = loop.elapsedMs() + Membership.INVITATION_MS;
-    }
-
-    /** The leader has ruled so, but it may not know yet of an invitation by another. */
-    void unwanted() {
-        if (!isInvited()) {
-            end(new Ending.Removed());
-        }
-    }
-
-    private boolean isInvited() {
-        return loop.elapsedMs() < invitedUntilMs;
-    }
-
-    void close() {
-        closed = true;
-        end(new Ending.Closed());
+    /** For any thread. */
+    Optional<HostReport.Halt> halt() {
+        return Optional.ofNullable(haltReason).map(reason -> new HostReport.Halt(shard, reason));
     }
 
     void check() {
         MemberWatch current = watch;
-        if (current != null && !last.isDone() && !current.member.failure().isDone()) {
+        if (current != null && !life.isCancelled()) {
             current.check(run);
             forks.check(current.member);
-        }
-    }
-
-    private void forked(ForkWatch.Fork found) {
-        RaftMember member = member();
-        if (member != null) {
-            member.setFrozen(true);
-            recovery.fork = found;
-            endRun(new Ending.Behind());
         }
     }
 
@@ -203,62 +191,102 @@ final class ReplicaKeeper implements FileSource.Holder {
         return inTransit ? Optional.empty() : Optional.of(report);
     }
 
-    private void end(Ending why) {
-        last.complete(why);
-        endRun(why);
-        pause.complete(Done.DONE);
+    /** It completes with the step's {@link Event.Outcome}. Any other value means {@link Event.Done}. */
+    private CompletableFuture<?> take(State state) {
+        return switch (state) {
+            case State.OpeningLog _ -> openLog();
+            case State.Loading _ -> load(requireNonNull(member()));
+            case State.Preparing preparing ->
+                requireNonNull(attempt).take(preparing, what -> on(new Event.Repaired(what)));
+            case State.Replaying _ -> startInstance(requireNonNull(attempt));
+            case State.Stopping _ ->
+                Steps.andFinally(Steps.done().thenCompose(_ -> closeInstance()), this::closeFolder);
+            case State.NotingOutvote noting -> loop.blocking(() -> folder.writeOutvoted(noting.note()));
+            case State.ClosingLog _ -> closeLog(requireNonNull(watch));
+            case State.Resting(long forMs) -> {
+                pause = loop.after(forMs);
+                yield pause;
+            }
+            case State.AskingToLeave _ -> hasNoRoomAndNoVote() ? askWithoutLog() : Steps.done();
+            case State.Leaving _ -> leave();
+            case State.Dormant _, State.Serving _, State.Finished _ ->
+                throw new IllegalArgumentException(state + " has no step");
+        };
     }
 
-    private void endRun(Ending why) {
-        ReplicaRun current = run;
-        if (current != null) {
-            current.end(why);
+    private CompletableFuture<?> openLog() {
+        return loop.blocking(() -> StartAttempt.load(folder))
+                .thenCompose(_ -> services.identity().openLog(shard, checkpointBase()))
+                .thenAccept(log -> {
+                    services.identity()
+                            .takeDamage(shard)
+                            .ifPresent(damage -> on(new Event.Repaired(damage + ", so it set its log aside")));
+                    RaftMember member = new RaftMember(
+                            shard,
+                            log,
+                            services.machine(),
+                            services.raft(),
+                            dropped -> loop.blocking(
+                                    () -> services.quarantine().keep(shard, ReplacedArchive.NONE, dropped)));
+                    member.restore(checkpointBase());
+                    watch = new MemberWatch(services, this, member, spread);
+                    Futures.orLog(member.failure().thenAccept(cause -> on(new Event.LogFailed(Refusal.unwrap(cause)))));
+                });
+    }
+
+    private CompletableFuture<?> closeLog(MemberWatch open) {
+        watch = null;
+        lastEnd = open.lineage.end();
+        return open.member.close();
+    }
+
+    private CompletableFuture<Event.Loaded> load(RaftMember member) {
+        return loop.blocking(factory::get)
+                .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
+                    attempt = new StartAttempt(
+                            services,
+                            files,
+                            member,
+                            replicas,
+                            store,
+                            services.catchUpPace().until(life::isCancelled));
+                    return attempt.load();
+                }));
+    }
+
+    private CompletableFuture<Event.Ended> startInstance(StartAttempt prepared) {
+        ReplicaRun started = new ReplicaRun(services, prepared.member, files, prepared.store);
+        run = started;
+        started.start(prepared.factory);
+        return loop.adopt(started.ending).thenApply(Event.Ended::new);
+    }
+
+    private CompletableFuture<?> closeInstance() {
+        ReplicaRun ended = run;
+        if (ended == null) {
+            return Steps.done();
         }
+        run = null;
+        services.incidents().runEnded(shard);
+        return ended.close();
     }
 
-    private CompletableFuture<Done> runAndRest() {
-        long startMs = loop.elapsedMs();
-        return openMember()
-                .thenCompose(this::runOnce)
-                .exceptionally(Ending.Failed::new)
-                .thenCompose(ending -> {
-                    if (ending instanceof Ending.Disowned wrong) {
-                        services.incidents().replicaFailed();
-                        disown(wrong);
-                    }
-                    return trust.store().thenApply(_ -> ending);
-                })
-                .thenCompose(ending -> {
-                    RaftMember member = member();
-                    if (member != null && member.failure().isDone()) {
-                        return closeMember()
-                                .thenCompose(_ -> rest(member.failure().join(), startMs));
-                    }
-                    return switch (ending) {
-                        case Ending.Failed(Throwable cause) -> rest(cause, startMs);
-                        case Ending.Disowned _ -> pause(startMs);
-                        default -> Steps.done();
-                    };
-                })
-                .thenCompose(_ -> leaveIfNoLogFits());
+    private CompletableFuture<?> closeFolder() {
+        StartAttempt ended = attempt;
+        attempt = null;
+        return ended == null ? Steps.done() : loop.blocking(Executors.callable(ended.store::close));
     }
 
     /** A disk with no room for a log has no member to be ruled on. So it asks as an incarnation that no log has. */
-    private CompletableFuture<Done> leaveIfNoLogFits() {
-        if (watch != null || last.isDone() || isInvited() || !hasNoRoomAndNoVote()) {
-            return Steps.done();
-        }
+    private CompletableFuture<?> askWithoutLog() {
         Base end = lastEnd.index() > checkpointBase().index() ? lastEnd : checkpointBase();
         MemberId nobody = new MemberId(services.self(), Long.MAX_VALUE);
-        long timeoutMs = RULING_TIMEOUT_MS + 2 * services.peers().distanceMs();
+        long timeoutMs = ASK_TIMEOUT_MS + 2 * services.peers().distanceMs();
         return loop.adopt(Lineage.apply(services, shard, nobody, end, timeoutMs))
-                .handle((ruling, failure) -> {
-                    if (failure == null
-                            && ruling.standing() == Membership.Standing.UNWANTED
-                            && ruling.commitIndex() >= end.index()) {
-                        unwanted();
+                .thenAccept(ruling -> {
+                    if (ruling.standing() == Membership.Standing.UNWANTED && ruling.commitIndex() >= end.index()) {
+                        on(new Event.Unwanted());
                     }
-                    return Done.DONE;
                 });
     }
 
@@ -270,46 +298,24 @@ final class ReplicaKeeper implements FileSource.Holder {
                                 && replica.voters().contains(services.self()));
     }
 
-    private void disown(Ending.Disowned wrong) {
-        trust.disown(wrong);
-        if (wrong.disguisedFile() != null) {
-            files.markWrong(wrong.disguisedFile());
-        }
-    }
-
-    /** The folder may show that it was outvoted before the node's restart. */
-    private Trust.Level trustOnceLoaded() {
-        Outvoted note = folder.outvoted();
-        if (note != null && !trust.isDisowned()) {
-            disown(new Ending.Disowned(note.kind(), note.reason(), true, note.disguisedFile()));
-        }
-        return trust.level();
-    }
-
-    private CompletableFuture<RaftMember> openMember() {
-        RaftMember open = member();
-        if (open != null && !open.failure().isDone()) {
-            return CompletableFuture.completedFuture(open);
-        }
-        return closeMember()
-                .thenCompose(_ -> recovery.load())
-                .thenCompose(_ -> services.identity().openLog(shard, checkpointBase()))
-                .thenApply(log -> {
-                    services.identity()
-                            .takeDamage(shard)
-                            .ifPresent(damage -> trust.repaired(damage + ", so it set its log aside"));
-                    RaftMember member = new RaftMember(
-                            shard,
-                            log,
-                            services.machine(),
-                            services.raft(),
-                            dropped -> loop.blocking(
-                                    () -> services.quarantine().keep(shard, ReplacedArchive.NONE, dropped)));
-                    Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
-                    member.restore(checkpointBase());
-                    watch = new MemberWatch(services, this, member, spread);
-                    return member;
-                });
+    /** The log goes after the files, because it is what makes a start come back to finish this. */
+    private CompletableFuture<?> leave() {
+        LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
+        inTransit = true;
+        Callable<Done> deleteFiles = () -> {
+            folder.delete();
+            return Done.DONE;
+        };
+        Quarantine quarantine = services.quarantine();
+        return loop.blocking(() -> {
+                    var _ = folder.undoCopy();
+                    quarantine.takeState(shard);
+                    return Done.DONE;
+                })
+                .thenCompose(_ -> loop.blocking(deleteFiles))
+                .thenCompose(_ -> services.identity().deleteLog(shard, path -> quarantine.takeLog(shard, path)))
+                .thenCompose(_ -> CompletableFuture.anyOf(quarantine.check(shard), loop.after(COMPARISON_MS)))
+                .thenCompose(_ -> loop.blocking(deleteFiles));
     }
 
     private Base checkpointBase() {
@@ -317,118 +323,88 @@ final class ReplicaKeeper implements FileSource.Holder {
         return checkpoint == null ? Base.EMPTY : checkpoint.base();
     }
 
-    private CompletableFuture<Done> closeMember() {
-        MemberWatch current = watch;
-        watch = null;
-        recovery.fork = null;
-        if (current == null) {
-            return Steps.done();
+    private final class Wiring implements Effects {
+        @Override
+        public Facts facts() {
+            StoredCheckpoint own = folder.checkpoint();
+            RaftMember member = requireNonNull(member());
+            return new Facts(
+                    own == null ? OptionalLong.empty() : OptionalLong.of(own.index()),
+                    folder.hasDamagedCheckpoint(),
+                    folder.outvoted(),
+                    attempt == null ? List.of() : attempt.lostFiles(),
+                    member.neededCheckpointIndex(),
+                    !member.log().voters().equals(Voters.UNKNOWN));
         }
-        lastEnd = current.lineage.end();
-        return current.member.close();
-    }
 
-    private CompletableFuture<Ending> runOnce(RaftMember member) {
-        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone();
-        return loop.blocking(factory::get)
-                .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
-                    CompletableFuture<Ending> ending = recovery.prepare(
-                                    member,
-                                    replicas,
-                                    store,
-                                    services.catchUpPace().until(cancelled),
-                                    this::trustOnceLoaded)
-                            .thenCompose(outcome -> {
-                                trust.prepared(outcome);
-                                return cancelled.getAsBoolean() || recovery.fork != null
-                                        ? CompletableFuture.completedFuture(new Ending.Closed())
-                                        : serve(new ReplicaRun(services, member, files, store), replicas);
-                            });
-                    return Steps.andFinally(
-                            ending,
-                            () -> loop.blocking(() -> {
-                                store.close();
-                                return Done.DONE;
-                            }));
-                }));
-    }
-
-    private CompletableFuture<Ending> serve(ReplicaRun current, Replica.Factory replicas) {
-        run = current;
-        current.start(replicas);
-        return Steps.andFinally(loop.adopt(current.ending), () -> {
-            run = null;
-            services.incidents().runEnded(shard);
-            return current.close();
-        });
-    }
-
-    private CompletableFuture<Done> rest(Throwable failure, long startMs) {
-        if (last.isDone()) {
-            return Steps.done();
-        }
-        Throwable cause = Refusal.unwrap(failure);
-        CompletableFuture<Done> rested = pause(startMs);
-        if (cause instanceof DamagedFileException damage) {
-            files.suspect(damage.file());
-        }
-        if (trust.isDisowned()) {
-            trust.copyFailed(cause);
-            return rested;
-        }
-        trust.runFailed(cause, loop.elapsedMs() - startMs);
-        if (trust.level() == Trust.Level.DOUBTED) {
-            // The others take it during the pause. If it ran, it would take the same, and never find a newer one.
-            Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), MAX_PAUSE_MS));
-        }
-        services.incidents().replicaFailed();
-        if (pauseMs == MAX_PAUSE_MS || cause instanceof IOException || cause instanceof DamagedFileException) {
-            LOG.warn("{} stopped, and starts again in {} ms: {}", shard, pauseMs, cause.toString());
-        } else {
-            LOG.error("{} stopped, and starts again from its checkpoint in {} ms", shard, pauseMs, cause);
-        }
-        return rested;
-    }
-
-    private CompletableFuture<Done> pause(long startMs) {
-        boolean repeated = loop.elapsedMs() - startMs < MAX_PAUSE_MS;
-        pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
-        pause = last.isDone() ? Steps.done() : loop.after(pauseMs);
-        return pause;
-    }
-
-    /** Only the next start would come back to it otherwise. A new invitation must not wait for it. */
-    private CompletableFuture<Done> deleteUntilDone() {
-        return delete().exceptionallyCompose(failure -> {
-            if (closed || isInvited()) {
-                return CompletableFuture.failedFuture(failure);
+        @Override
+        public void enter(State state) {
+            switch (state) {
+                case State.Serving _ -> requireNonNull(run).setCaughtUp();
+                case State.Finished _ -> finished.complete(Done.DONE);
+                default -> {
+                    step = Steps.done().thenCompose(_ -> take(state));
+                    Futures.whenDone(step, (value, failure) -> {
+                        if (failure != null) {
+                            on(new Event.Failed(Refusal.unwrap(failure)));
+                        } else {
+                            on(value instanceof Event.Outcome outcome ? outcome : new Event.Done());
+                        }
+                    });
+                }
             }
-            LOG.warn(
-                    "{}: cannot delete its folder, and tries again: {}",
-                    shard,
-                    Refusal.unwrap(failure).toString());
-            pause = loop.after(MAX_PAUSE_MS);
-            return pause.thenCompose(_ -> deleteUntilDone());
-        });
-    }
+        }
 
-    private CompletableFuture<Done> delete() {
-        LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
-        inTransit = true;
-        Supplier<CompletableFuture<Done>> deleteFiles = () -> loop.blocking(() -> {
-            folder.delete();
-            return Done.DONE;
-        });
-        // The log goes after the files, because it is what makes a start come back to finish this.
-        Quarantine quarantine = services.quarantine();
-        return loop.blocking(() -> {
-                    var _ = folder.undoCopy();
-                    quarantine.takeState(shard);
-                    return Done.DONE;
-                })
-                .thenCompose(_ -> deleteFiles.get())
-                .thenCompose(_ -> services.identity().deleteLog(shard, path -> quarantine.takeLog(shard, path)))
-                .thenCompose(_ -> CompletableFuture.anyOf(quarantine.check(shard), loop.after(MAX_PAUSE_MS)))
-                .thenCompose(_ -> deleteFiles.get());
+        @Override
+        public void interrupt(Ending why) {
+            ReplicaRun current = run;
+            if (current != null) {
+                current.end(why);
+            }
+            pause.complete(Done.DONE);
+        }
+
+        @Override
+        public void prepared() {
+            requireNonNull(attempt).finish();
+        }
+
+        @Override
+        public void setFrozen(boolean frozen) {
+            requireNonNull(member()).setFrozen(frozen);
+        }
+
+        @Override
+        public void askForCheckpoint() {
+            Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
+        }
+
+        @Override
+        public void suspect(String file) {
+            files.suspect(file);
+        }
+
+        @Override
+        public void markWrong(String file) {
+            files.markWrong(file);
+        }
+
+        @Override
+        public void reportFailure() {
+            services.incidents().replicaFailed();
+        }
+
+        @Override
+        public void reportMend(Derived kind, String detail) {
+            if (kind == Derived.DAMAGED_FILE) {
+                services.incidents().repaired();
+            }
+            services.mends().add(shard, kind, detail);
+        }
+
+        @Override
+        public void reportFork(String detail) {
+            services.mends().add(shard, MendHistory.FORKED_HISTORY, detail);
+        }
     }
 }

@@ -9,6 +9,7 @@ import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
+import clickledger.cluster.life.Ending;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.ReplicaLoop;

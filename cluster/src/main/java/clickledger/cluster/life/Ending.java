@@ -1,14 +1,19 @@
-package clickledger.cluster.host;
+package clickledger.cluster.life;
 
 import clickledger.core.replica.Derived;
+import clickledger.core.replica.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** Why one run of a replica ends, which decides how the next begins. */
-sealed interface Ending {
-    /** The node is stopping. */
+/** Why an instance of a replica ends, which decides how the next begins. */
+public sealed interface Ending {
+    /** The node is stopping, or the shard no longer wants a replica on it. */
     record Closed() implements Ending {}
 
-    record Failed(Throwable cause) implements Ending {}
+    record Failed(Throwable cause) implements Ending {
+        public Failed {
+            cause = Refusal.unwrap(cause);
+        }
+    }
 
     /**
      * Its state is wrong or can't be decoded, so it must not start from its own checkpoint again.
@@ -21,7 +26,7 @@ sealed interface Ending {
             String reason,
             boolean outvoted,
             @Nullable String disguisedFile) implements Ending {
-        Disowned(Derived kind, String reason) {
+        public Disowned(Derived kind, String reason) {
             this(kind, reason, false, null);
         }
     }
@@ -31,7 +36,4 @@ sealed interface Ending {
 
     /** It needs another replica's checkpoint. */
     record Behind() implements Ending {}
-
-    /** The shard no longer wants a replica on this node. */
-    record Removed() implements Ending {}
 }
