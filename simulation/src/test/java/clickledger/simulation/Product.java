@@ -11,9 +11,9 @@ import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.simulation.world.Scheduler;
@@ -84,8 +84,8 @@ final class Product {
             }
 
             @Override
-            public Optional<Salvage> salvage() {
-                return clicks(0, new ParquetArchive()).salvage();
+            public Optional<OrphanScanner> orphanScanner() {
+                return clicks(0, new ParquetArchive()).orphanScanner();
             }
 
             @Override

@@ -12,9 +12,9 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.OrphanScanner;
+import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
-import clickledger.core.replica.Salvage.Span;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
@@ -39,7 +39,7 @@ final class DroppedHistory {
 
     private final Disk disk;
     private final Drop drop;
-    private final Optional<Salvage> salvage;
+    private final Optional<OrphanScanner> scanner;
 
     /** What has yet to be read, in order: whole files, and the rest of the file that is open. */
     private final Deque<Source<Stream<Source<Optional<Span>>>>> files = new ArrayDeque<>();
@@ -53,7 +53,7 @@ final class DroppedHistory {
     DroppedHistory(Disk disk, Drop drop, Quarantine.Replicas replicas) throws IOException {
         this.disk = disk;
         this.drop = drop;
-        salvage = replicas.salvage(drop.shard());
+        scanner = replicas.orphanScanner(drop.shard());
         for (String name : disk.list(drop.path())) {
             String path = drop.path() + "/" + name;
             switch (name) {
@@ -117,7 +117,7 @@ final class DroppedHistory {
     }
 
     private void addArchive(Checkpoint checkpoint) {
-        for (Function<FileStore, List<byte[]>> group : salvage.orElseThrow().archive(checkpoint, null)) {
+        for (Function<FileStore, List<byte[]>> group : scanner.orElseThrow().archive(checkpoint, null)) {
             files.add(() -> {
                 try (Disk.Store store = disk.openStore(drop.path() + "/" + DropFolders.FILES)) {
                     return group.apply(store).stream().map(record -> decoded(() -> record));
@@ -162,7 +162,7 @@ final class DroppedHistory {
     }
 
     private Source<Optional<Span>> decoded(Source<byte[]> record) {
-        return () -> salvage.orElseThrow().decode(record.read());
+        return () -> scanner.orElseThrow().decode(record.read());
     }
 
     /** A file that release 0.3.0 left in {@code rescued/}. */
@@ -180,8 +180,8 @@ final class DroppedHistory {
         }
 
         @Override
-        public CompletableFuture<Salvage.Presence> findIn(Salvage.Leader leader) {
-            return CompletableFuture.completedFuture(Salvage.Presence.OTHER);
+        public CompletableFuture<OrphanScanner.Presence> findIn(OrphanScanner.Leader leader) {
+            return CompletableFuture.completedFuture(OrphanScanner.Presence.OTHER);
         }
 
         @Override

@@ -6,11 +6,11 @@ import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.fraud.Rule;
+import clickledger.core.replica.OrphanScanner;
+import clickledger.core.replica.OrphanScanner.Presence;
+import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
-import clickledger.core.replica.Salvage.Presence;
-import clickledger.core.replica.Salvage.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,7 +28,7 @@ final class MissingRows {
 
     private final NodeLoop loop;
     private final DroppedHistory history;
-    private final Salvage.Leader leader;
+    private final OrphanScanner.Leader leader;
     private final Deque<Missing> spans = new ArrayDeque<>();
 
     /** Those before {@link #spans} that the shard seems to have. */
@@ -39,14 +39,14 @@ final class MissingRows {
     private @Nullable String unread;
     private Resent resent = Resent.NONE;
 
-    private MissingRows(NodeLoop loop, DroppedHistory history, Salvage.Leader leader) {
+    private MissingRows(NodeLoop loop, DroppedHistory history, OrphanScanner.Leader leader) {
         this.loop = loop;
         this.history = history;
         this.leader = leader;
     }
 
     /** Goes back to the last span that the shard has. Unless history was lost, that takes a few questions. */
-    static CompletableFuture<MissingRows> find(NodeLoop loop, DroppedHistory history, Salvage.Leader leader) {
+    static CompletableFuture<MissingRows> find(NodeLoop loop, DroppedHistory history, OrphanScanner.Leader leader) {
         MissingRows missing = new MissingRows(loop, history, leader);
         return Steps.repeat(() -> !missing.hasFoundAll, missing::stepBack).thenApply(_ -> missing);
     }

@@ -2,16 +2,16 @@ package clickledger.cluster.aside;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Asks a shard's leader one request at a time, and rides out elections. It runs on the node's loop. */
-final class PatientLeader implements Salvage.Leader {
+final class PatientLeader implements OrphanScanner.Leader {
     private static final int MAX_TRIES = 10;
     private static final long PAUSE_MS = 1000;
 

@@ -9,7 +9,7 @@ import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
-import clickledger.core.replica.Salvage;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public final class Quarantine {
     /** What it needs to know of the replicas. Safe for any thread. */
     public interface Replicas {
         /** Nothing for a kind of shard that has no rows. It may wait. */
-        Optional<Salvage> salvage(ShardId shard);
+        Optional<OrphanScanner> orphanScanner(ShardId shard);
 
         /** Tells operators that a shard has lost history. */
         void historyWasLost(ShardId shard, String detail);
@@ -124,9 +124,9 @@ public final class Quarantine {
     }
 
     private boolean anyHoldsRows(ShardId shard, List<LogPayload> commands) throws IOException {
-        Optional<Salvage> salvage = replicas.salvage(shard);
-        for (int i = 0; salvage.isPresent() && i < commands.size(); i++) {
-            if (salvage.get()
+        Optional<OrphanScanner> scanner = replicas.orphanScanner(shard);
+        for (int i = 0; scanner.isPresent() && i < commands.size(); i++) {
+            if (scanner.get()
                     .decode(commands.get(i).load())
                     .filter(span -> span.rows() > 0)
                     .isPresent()) {
@@ -141,7 +141,7 @@ public final class Quarantine {
     }
 
     private void add(ShardId shard, Addition addition) throws IOException {
-        if (replicas.salvage(shard).isPresent()) {
+        if (replicas.orphanScanner(shard).isPresent()) {
             try {
                 addition.make();
             } finally {

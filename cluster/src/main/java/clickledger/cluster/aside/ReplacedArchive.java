@@ -7,7 +7,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Salvage;
+import clickledger.core.replica.OrphanScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class ReplacedArchive {
      * @param store the replica's folder, which has the files of {@code next}
      */
     public ReplacedArchive(
-            Salvage salvage,
+            OrphanScanner scanner,
             Source<Optional<Checkpoint>> own,
             FileStore ownFiles,
             @Nullable Checkpoint next,
@@ -44,12 +44,12 @@ public final class ReplacedArchive {
         Checkpoint dropped = unlessDamaged(own).flatMap(found -> found).orElse(null);
         if (dropped != null) {
             for (Function<FileStore, List<byte[]>> group :
-                    unlessDamaged(() -> salvage.archive(dropped, next)).orElse(List.of())) {
+                    unlessDamaged(() -> scanner.archive(dropped, next)).orElse(List.of())) {
                 unlessDamaged(() -> group.apply(ownFiles)).ifPresent(records::addAll);
             }
         }
         List<List<String>> segments = records.stream()
-                .map(record -> salvage.decode(record).orElseThrow().files())
+                .map(record -> scanner.decode(record).orElseThrow().files())
                 .toList();
         Set<FileRef> sharedParts = Set.of();
         if (metDamage) {

@@ -1,7 +1,7 @@
 package clickledger.cluster.group;
 
-import clickledger.cluster.machine.Headway;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.StallTimer;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Follower;
@@ -39,14 +39,14 @@ public final class Leadership {
     /** By node, since a node has one incarnation at a time. */
     private final Map<Integer, Heard> heard = new HashMap<>();
 
-    private final Map<MemberId, Headway> stored = new HashMap<>();
+    private final Map<MemberId, StallTimer> stored = new HashMap<>();
 
     /** These wait while the lead is being passed on. If that fails they are appended after all, in their order. */
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
 
     private final ArrayDeque<CompletableFuture<Long>> reads = new ArrayDeque<>();
     private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
-    private Headway commits = new Headway(RaftNetwork.TICK_MS);
+    private StallTimer commits = new StallTimer(RaftNetwork.TICK_MS);
     private @Nullable Leader leader;
     private boolean ended;
 
@@ -207,7 +207,7 @@ public final class Leadership {
     void tick() {
         if (leader != null) {
             for (Follower follower : leader.followers()) {
-                stored.computeIfAbsent(follower.id(), _ -> new Headway(RaftNetwork.TICK_MS))
+                stored.computeIfAbsent(follower.id(), _ -> new StallTimer(RaftNetwork.TICK_MS))
                         .look(follower.matchIndex(), raft.log().lastIndex());
             }
             commits.look(raft.log().commitIndex(), raft.log().lastIndex());
@@ -253,7 +253,7 @@ public final class Leadership {
             // What a member said before this term says little about it now.
             heard.clear();
             stored.clear();
-            commits = new Headway(RaftNetwork.TICK_MS);
+            commits = new StallTimer(RaftNetwork.TICK_MS);
             proposals.forEach(proposal -> proposal.onRefused().run());
             proposals.clear();
             reads.forEach(read -> loop.execute(() -> read.completeExceptionally(notLeader())));
@@ -281,7 +281,7 @@ public final class Leadership {
     }
 
     private boolean stores(Follower follower) {
-        Headway headway = stored.get(follower.id());
+        StallTimer headway = stored.get(follower.id());
         return follower.isAnswering()
                 && follower.matchIndex() >= 0
                 && (headway == null || headway.stalledMs() < STORING_MS);

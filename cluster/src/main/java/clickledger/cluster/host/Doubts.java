@@ -73,7 +73,7 @@ public final class Doubts {
     private CompletableFuture<Testified> testify(Testify ask) {
         RaftMember member = services.raft().member(ask.shard());
         if (member == null) {
-            throw ReplicaRun.catchingUp(ask.shard(), services.self());
+            throw ReplicaInstance.catchingUp(ask.shard(), services.self());
         }
         return member.testify(ask.fence()).thenApply(Testified::new);
     }

@@ -33,7 +33,7 @@ final class HeldCheckpoints {
 
     private record Held(StoredCheckpoint checkpoint, List<StateDigest> digests, long sinceMs, long sinceInCompanyMs) {}
 
-    private final ReplicaRun run;
+    private final ReplicaInstance run;
     private final HostServices services;
     private final HeldFiles files;
 
@@ -48,7 +48,7 @@ final class HeldCheckpoints {
 
     private long lookedMs;
 
-    HeldCheckpoints(ReplicaRun run, HostServices services, HeldFiles files) {
+    HeldCheckpoints(ReplicaInstance run, HostServices services, HeldFiles files) {
         this.run = run;
         this.services = services;
         this.files = files;

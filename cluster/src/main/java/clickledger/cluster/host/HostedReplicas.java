@@ -1,8 +1,8 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.aside.Quarantine;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import java.util.Optional;
 import java.util.function.Function;
@@ -10,8 +10,8 @@ import java.util.function.Function;
 /** This node's replicas, as its {@link Quarantine} sees them. */
 record HostedReplicas(Function<ShardId, Replica.Factory> factories, MendHistory mends) implements Quarantine.Replicas {
     @Override
-    public Optional<Salvage> salvage(ShardId shard) {
-        return factories.apply(shard).salvage();
+    public Optional<OrphanScanner> orphanScanner(ShardId shard) {
+        return factories.apply(shard).orphanScanner();
     }
 
     @Override

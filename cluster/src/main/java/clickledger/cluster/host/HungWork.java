@@ -1,6 +1,6 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.machine.Headway;
+import clickledger.cluster.machine.StallTimer;
 import clickledger.core.replica.ShardId;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +10,8 @@ final class HungWork {
     /** Far more than a disk may take, since such work runs on threads that give way to others. */
     private static final long HUNG_MS = 3000;
 
-    private final Headway reading = new Headway(RaftHost.CHECK_MS);
-    private final Headway applying = new Headway(RaftHost.CHECK_MS);
+    private final StallTimer reading = new StallTimer(RaftHost.CHECK_MS);
+    private final StallTimer applying = new StallTimer(RaftHost.CHECK_MS);
     private final ShardId shard;
     private final Incidents incidents;
 
@@ -22,17 +22,18 @@ final class HungWork {
 
     /** Call it at each check. Gives why the replica would be of no use as a leader. */
     @Nullable
-    String look(@Nullable ReplicaRun run) {
-        if (run == null || !run.isOpen()) {
+    String look(@Nullable ReplicaInstance instance) {
+        if (instance == null || !instance.isOpen()) {
             reading.look(0, 0);
             applying.look(0, 0);
             return null;
         }
-        OptionalLong oldestRead = run.files.oldestRead();
+        OptionalLong oldestRead = instance.files.oldestRead();
         reading.look(oldestRead.orElse(Long.MAX_VALUE), Long.MAX_VALUE);
         // A leader that pauses only holds its senders back. One that has just won can't serve until it has applied all.
         applying.look(
-                run.appliedIndex(), run.isLeading() ? -1 : run.member.log().commitIndex());
+                instance.appliedIndex(),
+                instance.isLeading() ? -1 : instance.member.log().commitIndex());
         incidents.setReadHangs(shard, reading.stalledMs() >= HUNG_MS);
         if (incidents.aReadHangs()) {
             return "a read of its node's files hangs";

@@ -50,7 +50,7 @@ final class Incidents {
         return !withHungReads.isEmpty();
     }
 
-    synchronized void runEnded(ShardId shard) {
+    synchronized void instanceEnded(ShardId shard) {
         withHungReads.remove(shard);
     }
 

@@ -56,9 +56,9 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fel
     private CompletableFuture<Testimony> askEarlierRelease(int node, RaftMember asker, long fence) {
         OptionalInt leader = peers.leader(asker.shard());
         if (!asker.status().voterNodes().contains(node) && !leader.equals(OptionalInt.of(node))) {
-            throw ReplicaRun.catchingUp(asker.shard(), node);
+            throw ReplicaInstance.catchingUp(asker.shard(), node);
         }
-        return call(node, new Revival.Ask(asker.shard())).thenCompose(remains -> {
+        return call(node, new ForcedReconfiguration.Ask(asker.shard())).thenCompose(remains -> {
             if (remains.term() < fence) {
                 asker.tellTerm(remains.member(), fence);
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " has yet to enter term " + fence);
@@ -76,7 +76,7 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fel
     /** A leader answers the first question only once a quorum has confirmed it, but doesn't say in which term. */
     private CompletableFuture<Boolean> leadsIn(long term, int node, RaftMember asker) {
         return call(node, new ForkWatch.Ask(asker.shard(), -1, 0))
-                .thenCompose(_ -> call(node, new Revival.Ask(asker.shard())))
+                .thenCompose(_ -> call(node, new ForcedReconfiguration.Ask(asker.shard())))
                 .handle((after, failure) -> failure == null && after.term() == term);
     }
 

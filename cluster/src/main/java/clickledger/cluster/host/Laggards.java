@@ -1,7 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Member;
-import clickledger.cluster.machine.Headway;
+import clickledger.cluster.machine.StallTimer;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
@@ -34,7 +34,7 @@ final class Laggards {
 
     private final HostServices services;
     private final Set<ShardId> behind = ConcurrentHashMap.newKeySet();
-    private Map<ReplicaRun, Chase> chases = Map.of();
+    private Map<ReplicaInstance, Chase> chases = Map.of();
 
     /** Whether this node can send no clicks or reads to most others. Its replicas still follow, since they answer on another lane. */
     private volatile boolean mute;
@@ -44,7 +44,7 @@ final class Laggards {
 
     /** A replica's way to an entry that its leader had applied some time ago. */
     static final class Chase {
-        final Headway headway = new Headway(CHECK_MS);
+        final StallTimer headway = new StallTimer(CHECK_MS);
         long goal = -1;
         long tookMs;
         boolean lost;
@@ -68,19 +68,19 @@ final class Laggards {
         this.services = services;
     }
 
-    void check(List<ReplicaRun> runs) {
+    void check(List<ReplicaInstance> runs) {
         Map<ShardId, Long> leaders = services.peers().appliedByLeaders();
-        Map<ReplicaRun, Chase> next = new HashMap<>();
-        for (ReplicaRun run : runs) {
-            Chase chase = chases.getOrDefault(run, new Chase());
-            Long leadersIndex = leaders.get(run.shard);
-            if (run.hasCaughtUp() && !run.isLeading()) {
-                next.put(run, chase);
+        Map<ReplicaInstance, Chase> next = new HashMap<>();
+        for (ReplicaInstance instance : runs) {
+            Chase chase = chases.getOrDefault(instance, new Chase());
+            Long leadersIndex = leaders.get(instance.shard);
+            if (instance.hasCaughtUp() && !instance.isLeading()) {
+                next.put(instance, chase);
                 if (leadersIndex != null) {
-                    chase.look(Math.min(run.appliedIndex(), run.member.acknowledgedIndex()), leadersIndex);
+                    chase.look(Math.min(instance.appliedIndex(), instance.member.acknowledgedIndex()), leadersIndex);
                 }
             }
-            note(run, next.containsKey(run) && chase.lost);
+            note(instance, next.containsKey(instance) && chase.lost);
         }
         chases = next;
         checkDataLanes();
@@ -109,9 +109,10 @@ final class Laggards {
         Peers peers = services.peers();
         Set<Integer> leaders = new HashSet<>();
         Set<Integer> unheard = new HashSet<>();
-        chases.forEach((run, chase) -> peers.leader(run.shard).ifPresent(leader -> {
+        chases.forEach((instance, chase) -> peers.leader(instance.shard).ifPresent(leader -> {
             leaders.add(leader);
-            if (chase.headway.stalledMs() >= MAX_STARVING_MS && run.member.log().lastIndex() < chase.goal) {
+            if (chase.headway.stalledMs() >= MAX_STARVING_MS
+                    && instance.member.log().lastIndex() < chase.goal) {
                 unheard.add(leader);
             }
         }));
@@ -138,16 +139,16 @@ final class Laggards {
         return some.size() > Math.max(1, all.size() / 2);
     }
 
-    private void note(ReplicaRun run, boolean lost) {
-        if (lost && behind.add(run.shard)) {
+    private void note(ReplicaInstance instance, boolean lost) {
+        if (lost && behind.add(instance.shard)) {
             LOG.warn(
                     "{} has fallen behind its leader: it has entry {}, is known to have stored {}, and has applied {}",
-                    run.shard,
-                    run.member.log().lastIndex(),
-                    run.member.acknowledgedIndex(),
-                    run.appliedIndex());
-        } else if (!lost && behind.remove(run.shard)) {
-            LOG.info("{} is no longer behind its leader", run.shard);
+                    instance.shard,
+                    instance.member.log().lastIndex(),
+                    instance.member.acknowledgedIndex(),
+                    instance.appliedIndex());
+        } else if (!lost && behind.remove(instance.shard)) {
+            LOG.info("{} is no longer behind its leader", instance.shard);
         }
     }
 }

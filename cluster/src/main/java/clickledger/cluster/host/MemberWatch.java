@@ -7,7 +7,7 @@ import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.life.Event;
-import clickledger.cluster.machine.Headway;
+import clickledger.cluster.machine.StallTimer;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -64,7 +64,7 @@ final class MemberWatch {
     /** A leader's word that this member votes, with what was committed by then. */
     private @Nullable Admission admission;
 
-    private final Headway tasks = new Headway(RaftHost.CHECK_MS);
+    private final StallTimer tasks = new StallTimer(RaftHost.CHECK_MS);
     private final HungWork hungWork;
     private String stall = "";
     private long stalledMs;
@@ -93,30 +93,31 @@ final class MemberWatch {
         member.setFitness(new Fitness(false, services.space().isLow(), false, false), MAX_OPENING_BACKLOG_BYTES);
     }
 
-    void check(@Nullable ReplicaRun run) {
+    void check(@Nullable ReplicaInstance instance) {
         member.setDistance(services.peers().distanceMs());
-        if (run != null && !run.hasCaughtUp()) {
-            checkCaughtUp(run);
+        if (instance != null && !instance.hasCaughtUp()) {
+            checkCaughtUp(instance);
         }
-        if (run != null && run.hasCaughtUp() && services.nowMs() >= dropRetiredAtMs) {
+        if (instance != null && instance.hasCaughtUp() && services.nowMs() >= dropRetiredAtMs) {
             dropRetiredLogs();
         }
-        checkStanding(run != null && run.hasCaughtUp());
-        checkLeading(run);
+        checkStanding(instance != null && instance.hasCaughtUp());
+        checkLeading(instance);
         membership.dropIdleLearners();
         if (services.nowMs() >= nextTrimMs) {
             nextTrimMs = services.nowMs() + SECOND_MS;
-            trimLog(run);
+            trimLog(instance);
         }
     }
 
     /** It has caught up once it has applied what a leader had committed within the last second or so, and has those entries' files. */
-    private void checkCaughtUp(ReplicaRun run) {
+    private void checkCaughtUp(ReplicaInstance instance) {
         Admission known = admission;
         if (known != null && services.nowMs() - known.atMs() > 2 * SECOND_MS) {
             admission = null;
-        } else if ((run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex()))
-                && !run.awaitsFiles()
+        } else if ((instance.isLeading()
+                        || (known != null && instance.isOpen() && instance.appliedIndex() >= known.commitIndex()))
+                && !instance.awaitsFiles()
                 && !member.isInDoubt()) {
             admission = null;
             keeper.on(new Event.CaughtUp());
@@ -163,25 +164,25 @@ final class MemberWatch {
         }
     }
 
-    private void checkLeading(@Nullable ReplicaRun run) {
-        long standingMs = checkStalls(run);
+    private void checkLeading(@Nullable ReplicaInstance instance) {
+        long standingMs = checkStalls(instance);
         if (commitsNothing() && leadership.othersAreFit()) {
             noteStall("its entries do not reach the others");
             LOG.warn("{} gives up its lead: {}", keeper.shard, stall);
             leadership.stepDown();
         }
-        String flaw = flaw(run);
+        String flaw = flaw(instance);
         boolean diskLow = services.space().isLow();
-        hasServed |= run != null && run.hasCaughtUp();
+        hasServed |= instance != null && instance.hasCaughtUp();
         member.setFitness(
                 new Fitness(
                         flaw == null,
                         diskLow,
                         hasServed || standingMs >= HUNG_MS,
                         services.reads().isSlow()),
-                run != null && run.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
-        if (run != null) {
-            run.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);
+                instance != null && instance.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
+        if (instance != null) {
+            instance.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);
         }
         if (!leadership.isElected() || leadership.isTransferring()) {
             return;
@@ -207,15 +208,15 @@ final class MemberWatch {
     }
 
     /** Gives for how long the disk or the replica has stood still. */
-    private long checkStalls(@Nullable ReplicaRun run) {
-        if (run != null && run.isOpen()) {
-            tasks.look(run.loop.tasksEnded(), run.loop.tasksBegun());
+    private long checkStalls(@Nullable ReplicaInstance instance) {
+        if (instance != null && instance.isOpen()) {
+            tasks.look(instance.loop.tasksEnded(), instance.loop.tasksBegun());
         } else {
             tasks.look(0, 0);
         }
         long diskMs = Math.max(member.disk().unsyncedForMs(), services.reads().stalledMs());
         long loopMs = tasks.stalledMs() - TASK_ALLOWANCE_MS;
-        String hung = hungWork.look(run);
+        String hung = hungWork.look(instance);
         if (diskMs >= STALL_MS) {
             noteStall("its disk has stalled");
         } else if (loopMs >= STALL_MS) {
@@ -233,7 +234,7 @@ final class MemberWatch {
     }
 
     /** Why another replica should lead, if there is one without a flaw. */
-    private @Nullable String flaw(@Nullable ReplicaRun run) {
+    private @Nullable String flaw(@Nullable ReplicaInstance instance) {
         if (services.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
             return stall;
         }
@@ -252,17 +253,17 @@ final class MemberWatch {
                 && services.peers().trustedNowMs(member.status().voterNodes()).isEmpty()) {
             return "its clock is not within 2 s of a majority's";
         }
-        boolean ready = run != null
-                && run.isOpen()
-                && (run.hasCaughtUp() || !run.awaitsFiles())
-                && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
+        boolean ready = instance != null
+                && instance.isOpen()
+                && (instance.hasCaughtUp() || !instance.awaitsFiles())
+                && (instance.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
         return ready ? null : "it is still catching up";
     }
 
     /** Only while the replica runs, since Recovery goes by where the log begins. */
-    private void trimLog(@Nullable ReplicaRun run) {
+    private void trimLog(@Nullable ReplicaInstance instance) {
         StoredCheckpoint checkpoint = keeper.folder.checkpoint();
-        if (run != null && checkpoint != null) {
+        if (instance != null && checkpoint != null) {
             long mostBytes =
                     services.space().isLow() ? 0 : services.config().settings().get(Setting.LOG_KEEP);
             member.trim(

@@ -58,14 +58,14 @@ public final class RaftHost implements ReplicaHost {
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
     private final Laggards laggards;
-    private final Revival revival;
+    private final ForcedReconfiguration revival;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
 
     /** No replica starts before it is settled whether this disk founds any. */
     private final CompletableFuture<Done> diskJudged = new CompletableFuture<>();
 
     /** Shards in which this node may vote, though its disk doesn't show it. Only their leaders can tell. */
-    private final Set<ShardId> inDoubt = new CopyOnWriteArraySet<>();
+    private final Set<ShardId> mayVoteIn = new CopyOnWriteArraySet<>();
 
     private volatile boolean knowsItsReplicas;
     private boolean closed;
@@ -76,7 +76,7 @@ public final class RaftHost implements ReplicaHost {
         loop = services.loop();
         spread = new LeaderSpread(services);
         laggards = new Laggards(services);
-        revival = new Revival(services, keepers, this::keepLostReplica);
+        revival = new ForcedReconfiguration(services, keepers, this::keepLostReplica);
     }
 
     /**
@@ -152,7 +152,7 @@ public final class RaftHost implements ReplicaHost {
     public CompletableFuture<?> handle(ShardId shard, Request<?> request) {
         ReplicaKeeper keeper = keepers.get(shard);
         return keeper == null
-                ? CompletableFuture.failedFuture(ReplicaRun.catchingUp(shard, services.self()))
+                ? CompletableFuture.failedFuture(ReplicaInstance.catchingUp(shard, services.self()))
                 : keeper.handle(request);
     }
 
@@ -166,7 +166,7 @@ public final class RaftHost implements ReplicaHost {
                     .toList();
         }
         // Read first, since a shard gets its keeper before it leaves this set.
-        List<ShardId> unsettled = List.copyOf(inDoubt);
+        List<ShardId> unsettled = List.copyOf(mayVoteIn);
         return Stream.concat(
                         unsettled.stream().map(RaftHost::notServing),
                         keepers.values().stream()
@@ -235,7 +235,7 @@ public final class RaftHost implements ReplicaHost {
         Futures.orLog(services.identity().shards().thenAcceptBoth(assigned, (shards, targets) -> {
             // A new machine is not ready before it has asked about the replicas that its node began with.
             (shards.isEmpty() ? foundedHere() : shards.stream()).forEach(shard -> keep(shard, false));
-            targets.stream().filter(shard -> !keepers.containsKey(shard)).forEach(inDoubt::add);
+            targets.stream().filter(shard -> !keepers.containsKey(shard)).forEach(mayVoteIn::add);
             findLostReplicas();
             knowsItsReplicas = true;
             diskJudged.complete(Done.DONE);
@@ -244,11 +244,11 @@ public final class RaftHost implements ReplicaHost {
         every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
         every(CHECK_MS, services.reads()::check);
         afterEach(500, services.reads()::read);
-        every(Laggards.CHECK_MS, () -> laggards.check(runs()));
+        every(Laggards.CHECK_MS, () -> laggards.check(instances()));
         every(1000, this::findLostReplicas);
         every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
-        afterEach(2000, () -> revival.check(knowsItsReplicas && inDoubt.isEmpty()));
+        afterEach(2000, () -> revival.check(knowsItsReplicas && mayVoteIn.isEmpty()));
         every(200, () -> services.incidents().setColdDiskHangs(ColdCalls.isHanging()));
     }
 
@@ -261,7 +261,7 @@ public final class RaftHost implements ReplicaHost {
         return services.incidents()
                 .report(
                         services.space(),
-                        runs().stream().map(run -> run.fileSet).toList(),
+                        instances().stream().map(instance -> instance.fileSet).toList(),
                         peers.clock().agreesWithThoseRead(heard),
                         services.mends().all(),
                         keepers.values().stream()
@@ -273,7 +273,7 @@ public final class RaftHost implements ReplicaHost {
         if (!closed && !keepers.containsKey(shard)) {
             ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
             keepers.put(shard, keeper);
-            inDoubt.remove(shard);
+            mayVoteIn.remove(shard);
             Futures.orLog(keeper.finished.thenRun(() -> keepers.remove(shard, keeper)));
             Futures.orLog(diskJudged.thenRun(() -> keeper.on(new Event.Start())));
         }
@@ -289,7 +289,7 @@ public final class RaftHost implements ReplicaHost {
                     if (leader.voters().contains(services.self())) {
                         keep(leader.shard(), false);
                     }
-                    inDoubt.remove(leader.shard());
+                    mayVoteIn.remove(leader.shard());
                 });
     }
 
@@ -313,10 +313,10 @@ public final class RaftHost implements ReplicaHost {
         return keepers.values().stream().flatMap(keeper -> Optional.ofNullable(keeper.member()).stream());
     }
 
-    private List<ReplicaRun> runs() {
+    private List<ReplicaInstance> instances() {
         return keepers.values().stream()
-                .flatMap(keeper -> Optional.ofNullable(keeper.run()).stream())
-                .filter(run -> !run.ending.isDone())
+                .flatMap(keeper -> Optional.ofNullable(keeper.instance()).stream())
+                .filter(instance -> !instance.ending.isDone())
                 .toList();
     }
 

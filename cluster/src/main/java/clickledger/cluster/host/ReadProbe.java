@@ -2,8 +2,8 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.Disk;
-import clickledger.cluster.machine.Headway;
 import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.StallTimer;
 import clickledger.core.replica.Done;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,7 @@ final class ReadProbe {
     private static final int EVIDENCE = 10;
 
     private final Machine machine;
-    private final Headway headway = new Headway(RaftHost.CHECK_MS);
+    private final StallTimer headway = new StallTimer(RaftHost.CHECK_MS);
     private long begun;
     private long ended;
     private int slowReads;

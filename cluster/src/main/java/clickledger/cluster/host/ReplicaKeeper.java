@@ -74,7 +74,7 @@ final class ReplicaKeeper implements FileSource.Holder {
     private final Queue<Event> events = new ArrayDeque<>();
 
     private volatile @Nullable MemberWatch watch;
-    private volatile @Nullable ReplicaRun run;
+    private volatile @Nullable ReplicaInstance instance;
     private volatile boolean inTransit;
     private volatile boolean isDisowned;
     private volatile @Nullable String haltReason;
@@ -126,8 +126,8 @@ final class ReplicaKeeper implements FileSource.Holder {
 
     /** For any thread. */
     @Nullable
-    ReplicaRun run() {
-        return run;
+    ReplicaInstance instance() {
+        return instance;
     }
 
     /** Null while the log is closed. For any thread. */
@@ -156,7 +156,7 @@ final class ReplicaKeeper implements FileSource.Holder {
     void check() {
         MemberWatch current = watch;
         if (current != null && !life.isCancelled()) {
-            current.check(run);
+            current.check(instance);
             forks.check(current.member);
         }
     }
@@ -164,9 +164,9 @@ final class ReplicaKeeper implements FileSource.Holder {
     /** For any thread. */
     CompletableFuture<?> handle(Request<?> request) {
         MemberWatch current = watch;
-        ReplicaRun running = run;
+        ReplicaInstance running = instance;
         if (current == null || running == null) {
-            return CompletableFuture.failedFuture(ReplicaRun.catchingUp(shard, services.self()));
+            return CompletableFuture.failedFuture(ReplicaInstance.catchingUp(shard, services.self()));
         }
         return switch (request) {
             case Membership.Apply apply ->
@@ -182,7 +182,7 @@ final class ReplicaKeeper implements FileSource.Holder {
      * thread.
      */
     Optional<ReplicaReport> report() {
-        ReplicaRun current = run;
+        ReplicaInstance current = instance;
         ReplicaReport report =
                 current == null ? new ReplicaReport(shard, false, false, 0, -1, List.of()) : current.report();
         if (report.serving()) {
@@ -255,19 +255,19 @@ final class ReplicaKeeper implements FileSource.Holder {
     }
 
     private CompletableFuture<Event.Ended> startInstance(StartAttempt prepared) {
-        ReplicaRun started = new ReplicaRun(services, prepared.member, files, prepared.store);
-        run = started;
+        ReplicaInstance started = new ReplicaInstance(services, prepared.member, files, prepared.store);
+        instance = started;
         started.start(prepared.factory);
         return loop.adopt(started.ending).thenApply(Event.Ended::new);
     }
 
     private CompletableFuture<?> closeInstance() {
-        ReplicaRun ended = run;
+        ReplicaInstance ended = instance;
         if (ended == null) {
             return Steps.done();
         }
-        run = null;
-        services.incidents().runEnded(shard);
+        instance = null;
+        services.incidents().instanceEnded(shard);
         return ended.close();
     }
 
@@ -340,7 +340,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         @Override
         public void enter(State state) {
             switch (state) {
-                case State.Serving _ -> requireNonNull(run).setCaughtUp();
+                case State.Serving _ -> requireNonNull(instance).setCaughtUp();
                 case State.Finished _ -> finished.complete(Done.DONE);
                 default -> {
                     step = Steps.done().thenCompose(_ -> take(state));
@@ -357,7 +357,7 @@ final class ReplicaKeeper implements FileSource.Holder {
 
         @Override
         public void interrupt(Ending why) {
-            ReplicaRun current = run;
+            ReplicaInstance current = instance;
             if (current != null) {
                 current.end(why);
             }

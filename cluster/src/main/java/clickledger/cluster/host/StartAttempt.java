@@ -22,8 +22,8 @@ import clickledger.cluster.machine.Steps;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.Salvage;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -180,14 +180,14 @@ final class StartAttempt {
     }
 
     private CompletableFuture<Done> keepWhatIsNotIn(@Nullable StoredCheckpoint next) {
-        Salvage salvage = factory.salvage().orElse(null);
-        if (salvage == null) {
+        OrphanScanner scanner = factory.orphanScanner().orElse(null);
+        if (scanner == null) {
             return Steps.done();
         }
         List<LogPayload> entries = member.commandsFrom(ownIndex + 1);
         return loop.blocking(() -> {
             ReplacedArchive archive = new ReplacedArchive(
-                    salvage,
+                    scanner,
                     () -> folder.beforeCopy().map(StoredCheckpoint::checkpoint),
                     folder.filesBeforeCopy(store),
                     next == null ? null : next.checkpoint(),

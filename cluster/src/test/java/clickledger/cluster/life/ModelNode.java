@@ -150,7 +150,10 @@ final class ModelNode implements Effects {
                 return new Event.Answer(yes);
             }
             case State.Installing _ -> replaceCheckpoint(neededIndex + 1);
-            case State.StartingAfresh _ -> { neededIndex = -1; replaceCheckpoint(-1); }
+            case State.StartingAfresh _ -> {
+                neededIndex = -1;
+                replaceCheckpoint(-1);
+            }
             case State.DeletingCheckpoint _ -> replaceCheckpoint(-1);
             case State.UndoingCopy _ -> isCopying = false;
             case State.NotingOutvote noting -> note = noting.note();

@@ -20,11 +20,11 @@ import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.FairQueue;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
@@ -65,8 +65,8 @@ public final class ClickShard implements Replica {
         }
 
         @Override
-        public Optional<Salvage> salvage() {
-            return Optional.of(new ClickSalvage(archive));
+        public Optional<OrphanScanner> orphanScanner() {
+            return Optional.of(new ClickOrphanScanner(archive));
         }
 
         @Override

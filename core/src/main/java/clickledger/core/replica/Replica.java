@@ -36,7 +36,7 @@ public interface Replica {
         }
 
         /** Nothing for a kind of shard that stores no attempts or verdicts. */
-        default Optional<Salvage> salvage() {
+        default Optional<OrphanScanner> orphanScanner() {
             return Optional.empty();
         }
     }

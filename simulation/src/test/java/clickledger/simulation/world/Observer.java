@@ -5,10 +5,10 @@ import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
@@ -50,8 +50,8 @@ final class Observer implements Replica {
             }
 
             @Override
-            public Optional<Salvage> salvage() {
-                return group.shard().kind() == ShardId.Kind.CLICK ? real.salvage() : Optional.empty();
+            public Optional<OrphanScanner> orphanScanner() {
+                return group.shard().kind() == ShardId.Kind.CLICK ? real.orphanScanner() : Optional.empty();
             }
 
             @Override

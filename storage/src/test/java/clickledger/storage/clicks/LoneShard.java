@@ -22,10 +22,10 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
@@ -130,11 +130,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     }
 
     /** What would be sent again of its entries from that one on, if they were dropped. */
-    List<Request<?>> salvaged(int firstEntry) {
-        Salvage salvage = factory.salvage().orElseThrow();
-        List<Salvage.Span> spans = log.stream()
+    List<Request<?>> orphansFrom(int firstEntry) {
+        OrphanScanner scanner = factory.orphanScanner().orElseThrow();
+        List<OrphanScanner.Span> spans = log.stream()
                 .skip(firstEntry)
-                .flatMap(entry -> salvage.decode(entry).stream())
+                .flatMap(entry -> scanner.decode(entry).stream())
                 .toList();
         return spans.stream()
                 .flatMap(span -> span.requests(files, !span.equals(spans.getLast())).stream())

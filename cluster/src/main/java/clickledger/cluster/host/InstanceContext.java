@@ -25,13 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The real world, as one run of a replica sees it. */
-record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory) implements ReplicaContext, Shards {
-    private static final Logger LOG = LoggerFactory.getLogger(RunContext.class);
+record InstanceContext(ReplicaInstance instance, HostServices services, Replica.Factory factory)
+        implements ReplicaContext, Shards {
+    private static final Logger LOG = LoggerFactory.getLogger(InstanceContext.class);
     private static final long UPGRADE_POLL_MS = 5_000;
 
     @Override
     public ShardId shard() {
-        return run.shard;
+        return instance.shard;
     }
 
     @Override
@@ -46,12 +47,12 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public Loop loop() {
-        return run.loop;
+        return instance.loop;
     }
 
     @Override
     public FileStore files() {
-        return run.checksummedFiles;
+        return instance.checksummedFiles;
     }
 
     @Override
@@ -61,20 +62,20 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public CompletableFuture<Object> propose(byte[] entry) {
-        return run.applier.propose(entry);
+        return instance.applier.propose(entry);
     }
 
     @Override
     public CompletableFuture<Done> readBarrier() {
-        return run.applier.readBarrier();
+        return instance.applier.readBarrier();
     }
 
     @Override
     public CompletableFuture<Done> save(Checkpoint checkpoint) {
         long index = checkpoint.index();
-        if (index < 0 || index > run.appliedIndex()) {
+        if (index < 0 || index > instance.appliedIndex()) {
             // A replica that has applied nothing has nothing to save.
-            return run.loop.adopt(
+            return instance.loop.adopt(
                     index > 0
                             ? CompletableFuture.failedFuture(
                                     new IllegalArgumentException("entry " + index + " has not been applied"))
@@ -87,25 +88,25 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
                     "{} saves no checkpoint of format version {} until the upgrade is finished",
                     shard(),
                     checkpoint.formatVersion());
-            return run.loop.adopt(services.loop().after(UPGRADE_POLL_MS)).thenCompose(_ -> save(checkpoint));
+            return instance.loop.adopt(services.loop().after(UPGRADE_POLL_MS)).thenCompose(_ -> save(checkpoint));
         }
         List<FileRef> files = List.copyOf(checkpoint.files());
-        return run.loop
-                .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
-                .thenCompose(base -> run.loop
+        return instance.loop
+                .adopt(CompletableFuture.supplyAsync(() -> instance.member.log().baseAt(index), services.loop()))
+                .thenCompose(base -> instance.loop
                         .blocking(() -> readBack(checkpoint))
                         .thenCompose(digests -> hold(new StoredCheckpoint(base, checkpoint.state(), files), digests)));
     }
 
     private CompletableFuture<Done> hold(StoredCheckpoint checkpoint, List<StateDigest> digests) {
-        return run.loop.adopt(
-                Steps.done().thenComposeAsync(_ -> run.checkpoints.add(checkpoint, digests), services.loop()));
+        return instance.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> instance.checkpoints.add(checkpoint, digests), services.loop()));
     }
 
     /** The log is trimmed behind a checkpoint, so one that couldn't be opened must not replace the last. */
     private List<StateDigest> readBack(Checkpoint checkpoint) {
         try {
-            return factory.digests(run.shard, checkpoint);
+            return factory.digests(instance.shard, checkpoint);
         } catch (FormatException e) {
             mended(
                     Derived.CHECKPOINT,
@@ -116,29 +117,30 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public void report(StateDigest digest) {
-        services.loop().execute(() -> run.detector.report(List.of(digest)));
+        services.loop().execute(() -> instance.detector.report(List.of(digest)));
     }
 
     @Override
     public CompletableFuture<Done> verified(long index) {
-        return run.loop.adopt(Steps.done().thenComposeAsync(_ -> run.detector.verified(index), services.loop()));
+        return instance.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> instance.detector.verified(index), services.loop()));
     }
 
     @Override
     public boolean replaysAfterDispute() {
-        return run.replaysAfterDispute;
+        return instance.replaysAfterDispute;
     }
 
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
 
-        return run.loop.adopt(
-                Steps.done().thenComposeAsync(_ -> run.upkeep.fetch(node, file, mayStore), services.loop()));
+        return instance.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> instance.upkeep.fetch(node, file, mayStore), services.loop()));
     }
 
     @Override
     public List<Integer> voters() {
-        return run.member.status().voterNodes();
+        return instance.member.status().voterNodes();
     }
 
     @Override
@@ -148,7 +150,7 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public boolean hasGivenUpOn(String file) {
-        return run.fileSet.wasLostAtStart(file);
+        return instance.fileSet.wasLostAtStart(file);
     }
 
     @Override
@@ -163,27 +165,27 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public void offered(AttemptRows attempts) {
-        services.peers().clock().offered(shard(), run.member.status().term(), attempts);
+        services.peers().clock().offered(shard(), instance.member.status().term(), attempts);
     }
 
     @Override
     public boolean diskLow() {
-        return run.lacksRoom();
+        return instance.lacksRoom();
     }
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        return run.loop.adopt(services.shards().callLeader(shard, request, timeoutMs));
+        return instance.loop.adopt(services.shards().callLeader(shard, request, timeoutMs));
     }
 
     @Override
     public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
-        return run.loop.adopt(services.shards().callReplica(node, shard, request, timeoutMs));
+        return instance.loop.adopt(services.shards().callReplica(node, shard, request, timeoutMs));
     }
 
     @Override
     public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
-        return run.loop.adopt(services.shards().callNode(node, request, timeoutMs));
+        return instance.loop.adopt(services.shards().callNode(node, request, timeoutMs));
     }
 
     @Override
@@ -203,6 +205,6 @@ record RunContext(ReplicaRun run, HostServices services, Replica.Factory factory
 
     @Override
     public void mended(Derived kind, String detail) {
-        services.mends().add(run.shard, kind, detail);
+        services.mends().add(instance.shard, kind, detail);
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the rows in what a replica has dropped. If its shard has lost history, they may be the only copy of what was
  * confirmed. It is for any thread.
  */
-public interface Salvage {
+public interface OrphanScanner {
     /** How requests reach the shard's leader. */
     interface Leader {
         <R> CompletableFuture<R> ask(Request<R> request);

@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** All that the comparison of replicas knows of a run, and can do to it. */
-record ComparedRun(ReplicaRun run, ShardId shard, int node) implements ComparedReplica {
-    static DivergenceDetector detectorOf(ReplicaRun run, HostServices services) {
-        ComparedRun compared = new ComparedRun(run, run.shard, services.self());
+record ComparedInstance(ReplicaInstance run, ShardId shard, int node) implements ComparedReplica {
+    static DivergenceDetector detectorOf(ReplicaInstance run, HostServices services) {
+        ComparedInstance compared = new ComparedInstance(run, run.shard, services.self());
         return new DivergenceDetector(compared, services.loop(), services.shards(), services.replaysOf(run.shard));
     }
 

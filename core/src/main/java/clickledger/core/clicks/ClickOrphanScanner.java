@@ -15,8 +15,8 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.Salvage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the attempts and verdicts in what a click replica has dropped. */
-record ClickSalvage(ArchiveFormat format) implements Salvage {
+record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
     @Override
     public Optional<Span> decode(byte[] record) {
         return Optional.ofNullable(

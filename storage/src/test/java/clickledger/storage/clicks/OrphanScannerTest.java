@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The requests in which a click replica stores again what it drops. */
-class RescuedLotsTest {
+class OrphanScannerTest {
     private final LoneShard shard = LoneShard.onManualClock();
 
     @Test
@@ -27,7 +27,7 @@ class RescuedLotsTest {
         }
         shard.store(new Attempt("last", 1, 1, START_MS, 5, null));
 
-        List<RescuedVerdicts> lots = shard.salvaged(0).stream()
+        List<RescuedVerdicts> lots = shard.orphansFrom(0).stream()
                 .filter(RescuedVerdicts.class::isInstance)
                 .map(RescuedVerdicts.class::cast)
                 .toList();
@@ -47,7 +47,7 @@ class RescuedLotsTest {
         Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
 
-        shard.salvaged(0).forEach(successor::call);
+        shard.orphansFrom(0).forEach(successor::call);
 
         assertThat(successor.netClicks()).as("billable clicks after the undo").isOne();
     }
@@ -63,7 +63,7 @@ class RescuedLotsTest {
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
         successor.store(voidOf("c", "bot"));
 
-        shard.salvaged(0).forEach(successor::call);
+        shard.orphansFrom(0).forEach(successor::call);
 
         assertThat(successor.netClicks()).isZero();
     }

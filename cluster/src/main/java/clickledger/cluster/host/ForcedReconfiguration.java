@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
  * Lets a shard go on from the most advanced log that is left, after most of its voters have lost theirs. Only an operator can know
  * that those won't come back, and says so with a file in the data folder. It runs on the node's loop.
  */
-final class Revival {
+final class ForcedReconfiguration {
     static final String CONSENT = "lost-disks-are-gone";
 
-    private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ForcedReconfiguration.class);
     private static final long TIMEOUT_MS = 1000;
     private static final long RESCUE_TIMEOUT_MS = 120_000;
 
@@ -63,7 +63,7 @@ final class Revival {
     private final Consumer<ShardId> onAsked;
 
     /** {@code onAsked} hears of each shard in which another node counts this one as a voter. */
-    Revival(HostServices services, Map<ShardId, ReplicaKeeper> keepers, Consumer<ShardId> onAsked) {
+    ForcedReconfiguration(HostServices services, Map<ShardId, ReplicaKeeper> keepers, Consumer<ShardId> onAsked) {
         this.onAsked = onAsked;
         this.services = services;
         this.keepers = keepers;
@@ -90,7 +90,7 @@ final class Revival {
                 return Steps.done();
             }
             Collection<ReplicaKeeper> all = keepers.values();
-            if ((expectsNoMore || !all.isEmpty()) && all.stream().allMatch(Revival::serves)) {
+            if ((expectsNoMore || !all.isEmpty()) && all.stream().allMatch(ForcedReconfiguration::serves)) {
                 return services.loop().blocking(() -> {
                     disk.delete(CONSENT);
                     return Done.DONE;
@@ -101,9 +101,9 @@ final class Revival {
     }
 
     private static boolean serves(ReplicaKeeper keeper) {
-        ReplicaRun run = keeper.run();
+        ReplicaInstance instance = keeper.instance();
         RaftMember member = keeper.member();
-        return run != null && member != null && run.hasCaughtUp() && member.leaderSilenceMs() < TIMEOUT_MS;
+        return instance != null && member != null && instance.hasCaughtUp() && member.leaderSilenceMs() < TIMEOUT_MS;
     }
 
     private Remains answer(Ask ask) {
@@ -111,7 +111,7 @@ final class Revival {
         ReplicaKeeper keeper = keepers.get(ask.shard());
         RaftMember member = keeper == null ? null : keeper.member();
         if (member == null) {
-            throw ReplicaRun.catchingUp(ask.shard(), services.self());
+            throw ReplicaInstance.catchingUp(ask.shard(), services.self());
         }
         return Remains.of(member);
     }

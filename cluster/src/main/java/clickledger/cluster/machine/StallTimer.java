@@ -1,13 +1,13 @@
 package clickledger.cluster.machine;
 
 /** For how long a count has stood short of its goal. Time is counted in looks, so a pause of the process is no stall. */
-public final class Headway {
+public final class StallTimer {
     private final long lookMs;
     private long count = -1;
     private long stalledMs;
 
     /** @param lookMs the usual time between two looks */
-    public Headway(long lookMs) {
+    public StallTimer(long lookMs) {
         this.lookMs = lookMs;
     }
 

@@ -35,8 +35,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One life of a replica: from a checkpoint, on a loop of its own, until anything goes wrong. */
-final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
+/** A replica's logic at work: from a checkpoint, on a loop of its own, until anything goes wrong. */
+final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     private static final int MAX_OPEN_REQUESTS = 50_000;
 
     final ShardId shard;
@@ -61,7 +61,7 @@ final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
     private volatile boolean caughtUp;
     private volatile boolean lacksRoom;
 
-    ReplicaRun(HostServices services, RaftMember member, FileSet fileSet, Disk.Store files) {
+    ReplicaInstance(HostServices services, RaftMember member, FileSet fileSet, Disk.Store files) {
         this.fileSet = fileSet;
         this.services = services;
         this.member = member;
@@ -77,7 +77,7 @@ final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
         lacksRoom = services.space().isLow();
         replaysAfterDispute = services.replaysOf(shard).hasReplayedLately(services.nowMs());
-        detector = ComparedRun.detectorOf(this, services);
+        detector = ComparedInstance.detectorOf(this, services);
         HeldFiles held = new HeldFiles(files, folder);
         checkpoints = new HeldCheckpoints(this, services, held);
         checksummedFiles = new ChecksummedFiles(
@@ -94,7 +94,7 @@ final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
         member.attach(this);
         detector.start();
         upkeep.start();
-        RunContext context = new RunContext(this, services, factory);
+        InstanceContext context = new InstanceContext(this, services, factory);
         loop.execute(() -> {
             try {
                 if (start != null) {
@@ -220,7 +220,7 @@ final class ReplicaRun implements StateMachine, FileUpkeep.Owner {
         ending.complete(why);
     }
 
-    /** On the node's loop, after its end. Completes there once nothing of this run touches the folder any more. */
+    /** On the node's loop, after its end. Completes there once nothing of it touches the folder any more. */
     CompletableFuture<?> close() {
         member.detach();
         services.peers().announce();

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the rows of a fork's losing history do once the winning one has stored them again. */
-class SalvageTest {
+class ResentRowsTest {
     private static final long HOUR_MS = 3_600_000;
 
     private final LoneShard loser = LoneShard.onManualClock();
@@ -122,7 +122,7 @@ class SalvageTest {
     }
 
     private void rescue() {
-        loser.salvaged(sharedEntries).forEach(winner::call);
+        loser.orphansFrom(sharedEntries).forEach(winner::call);
     }
 
     private static Attempt click(long eventTimeMs) {
