@@ -51,6 +51,8 @@ final class LeftVoids implements Closeable {
 
     record Report(@JsonUnwrapped Upload.Summary summary, List<Left> leftVoids, long unlistedVoids) {}
 
+    private static final int ROWS_A_PROGRESS_LINE = 2_000;
+
     private final boolean accepted;
 
     /** The click ids to check, one a line. A file may have millions. */
@@ -59,6 +61,7 @@ final class LeftVoids implements Closeable {
     private final Writer clickIds;
     private final Set<String> idsWithVoids = new HashSet<>();
     private final List<Left> left = new ArrayList<>();
+    private long checked;
     private long ofRules;
     private long unlisted;
     private boolean isUntold;
@@ -134,6 +137,9 @@ final class LeftVoids implements Closeable {
     }
 
     private void add(ListedVoids listed, Output output) {
+        if (++checked % ROWS_A_PROGRESS_LINE == 0) {
+            output.progress("checked %,d rows for voids that are left", checked);
+        }
         Long more = listed.unlisted();
         if (more == null) {
             isUntold = true;
