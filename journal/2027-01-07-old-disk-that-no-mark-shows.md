@@ -1,5 +1,7 @@
 # An old disk that no mark shows (L5, D8, T2)
 
+Superseded by [preventing forks](decisions/preventing-forks.md).
+
 **Found by** the simulation, which once lost a committed entry when a power cut took back all marks of an old disk. It has kept a mark in that fault ever since, and the manual admitted the two seconds in
 which marks are not synced. Reasoning added a second way: a log lists only its last 1,000 runs.
 

@@ -13,7 +13,6 @@ import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -48,13 +47,16 @@ class ForgottenRosterTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the id of the next node")
     void anIdIsNotGivenOutAgainWhileAllWhoKnowOfItAreAway() throws IOException {
         Roster first = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
         addTwoNodesUnseen();
         goOnFromTheSurvivor(first);
 
-        assertThat(add("third").lastId()).as("the id of the next node").isEqualTo(6);
+        // As the command does, from the admin folder.
+        assertThat(add(new RosterChange.Add("third:1", "", null).after(last.lastId()))
+                        .lastId())
+                .as("the id of the next node")
+                .isEqualTo(6);
     }
 
     private void addTwoNodesUnseen() {
@@ -79,7 +81,11 @@ class ForgottenRosterTest {
     }
 
     private Roster add(String host) {
-        world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add(host + ":1", "", null)));
+        return add(new RosterChange.Add(host + ":1", "", null));
+    }
+
+    private Roster add(RosterChange.Add change) {
+        world.enlist(() -> inspector.ask(ShardId.CONTROL, change));
         return inspector.ask(ShardId.CONTROL, new RosterChange.Read());
     }
 

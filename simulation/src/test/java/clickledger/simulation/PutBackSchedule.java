@@ -3,7 +3,10 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.members.ReleaseReport;
+import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
@@ -12,12 +15,14 @@ import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** One seed's run of the real replicas, in which machines reboot while few others are up. Every invariant holds throughout. */
@@ -38,10 +43,19 @@ final class PutBackSchedule {
     private int clicks;
 
     PutBackSchedule(long seed, int nodes) {
+        this(seed, nodes, FormatVersion.newest());
+    }
+
+    PutBackSchedule(long seed, int nodes, int formatVersion) {
         scheduler = new Scheduler(seed);
         Setup setup = new Setup(
                 Setup.small(scheduler.chance(0.5) ? 4 : 1024, false, 0).spec(), nodes, false, 0);
-        world = new World(scheduler, setup.spec(), nodes, Product.compared(setup.replicas()));
+        Roster newest = World.founding(setup.spec(), nodes);
+        Roster founding = new Roster(
+                0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), formatVersion, null);
+        world = new World(
+                scheduler, setup.spec(), nodes, Product.compared(Product.withRoster(Product.replicas(), founding)));
+        world.beginWithFormat(formatVersion);
         world.serveNodeRequests(new ModelRecount(world, new ArchiveRows()));
         time = new Timekeeper(world);
         writers = new Writers(world);
@@ -139,6 +153,36 @@ final class PutBackSchedule {
         demandRefusal();
         witnesses.forEach(Node::trust);
         behind.forEach(Node::trust);
+        demandService();
+    }
+
+    /** The others say that they run 0.3.0. Their leader proves it and stays; with no leader, a survey does. */
+    void rebootBesideTheEarlierRelease() {
+        world.onStart((node, _, transport, _) -> {
+            if (!node.equals(rebooted)) {
+                transport.serve(
+                        ReleaseReport.Read.class,
+                        (_, _) -> CompletableFuture.completedFuture(new ReleaseReport("0.3.0", 2, 2)));
+            }
+        });
+        Group group = world.group(ShardId.click(0));
+        world.nodes().forEach(Node::kill);
+        rebooted.cutPower();
+        witnesses.forEach(Node::start);
+        behind.forEach(Node::start);
+        write();
+        Member leader = group.leaders().getFirst();
+        long term = leader.term().orElseThrow();
+        rebooted.start();
+        await(group.on(rebooted.id())::serving);
+        assertThat(leader.term()).contains(term);
+
+        world.nodes().forEach(Node::kill);
+        rebooted.cutPower();
+        witnesses.forEach(one -> behind.forEach(other -> world.network().cut(one.id(), other.id())));
+        world.nodes().forEach(Node::start);
+        await(() -> !group.leaders().isEmpty());
+        world.network().heal();
         demandService();
     }
 

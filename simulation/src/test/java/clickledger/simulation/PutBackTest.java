@@ -58,6 +58,13 @@ class PutBackTest {
         run(3, PutBackSchedule::cutAllPowerAndReplaceOne);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void nodesOfTheEarlierReleaseProveALogToo(int nodes) {
+        LongStream.rangeClosed(1, 4)
+                .forEach(seed -> new PutBackSchedule(seed, nodes, 2).rebootBesideTheEarlierRelease());
+    }
+
     @Test
     void oneFastClockPutsNoTermAheadOfTheTime() {
         run(3, PutBackSchedule::electWithAFastClock);

@@ -70,6 +70,19 @@ class ShutOutTest {
 
     @Test
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void aNewNodeGetsNoIdThatOnlyTheAdminFolderRemembers(@TempDir Path folder) throws IOException {
+        found(folder, 3);
+        Path lastId = Files.writeString(home.resolve("admin/last-node-id"), "7\n");
+
+        admin("nodes add " + address(5) + " --no-wait --out " + home.resolve("new"))
+                .succeeded();
+
+        assertThat(home.resolve("new/node.properties")).content().contains("node.id=8");
+        assertThat(lastId).hasContent("8");
+    }
+
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
     void aCommandThatFailsShutsNobodyOutAndAddsNobody(@TempDir Path folder) throws IOException {
         found(folder, 4);
         String before = duties();

@@ -57,8 +57,11 @@ final class Enlisting {
         LocalCluster cluster = LocalCluster.open(directory);
         int slot = cluster.freeSlot();
         Member planned = cluster.memberInSlot(slot);
+        int lastId = cluster.nodes().stream().mapToInt(LocalNode::id).max().orElse(0);
         JsonNode nodes = NodeChange.post(
-                client, NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+                client,
+                NodeProgress.PATH,
+                Map.of("peer_address", planned.peerAddress(), "url", planned.url(), "after_id", lastId));
         LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
         RosterCopy.write(node.configDir(), addresses(nodes));
         SeenTokens.forget(new LocalDisk(node.configDir()));
@@ -142,9 +145,13 @@ final class Enlisting {
             settings.put(Setting.NODE_GENERATION.name(), Integer.toString(generation));
         }
         AdminFolder admin = new AdminFolder(directory);
+        if (generation == 0) {
+            request.put("after_id", admin.lastNodeId());
+        }
         rehearse(admin, address, out, settings);
         JsonNode nodes = NodeChange.post(client, path, request);
         int id = idAt(nodes, planned.url());
+        admin.noteNodeId(id);
         admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));
         SeenTokens.forget(new LocalDisk(out));

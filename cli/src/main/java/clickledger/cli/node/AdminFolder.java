@@ -3,6 +3,7 @@ package clickledger.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
 /** What an operator keeps of a cluster: its definition, node settings, admin token, certificate authority and URLs. */
 public record AdminFolder(Path directory) {
     private static final String URLS_FILE = "urls";
+    private static final String LAST_ID_FILE = "last-node-id";
 
     public static boolean isOne(Path directory) {
         return Files.exists(directory.resolve(URLS_FILE));
@@ -43,6 +45,20 @@ public record AdminFolder(Path directory) {
     public void writeUrls(List<Member> members) throws IOException {
         String urls = members.stream().map(Member::url).collect(Collectors.joining("\n", "", "\n"));
         Durable.replace(directory.resolve(URLS_FILE), urls.getBytes(UTF_8));
+    }
+
+    /** The highest id of a node that was added from here, or 0. The cluster forgets it if it loses most disks. */
+    public int lastNodeId() throws IOException {
+        Path file = directory.resolve(LAST_ID_FILE);
+        try {
+            return Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0;
+        } catch (NumberFormatException _) {
+            throw new ConfigException(file + " must hold the highest id that a node has ever had");
+        }
+    }
+
+    public void noteNodeId(int id) throws IOException {
+        Durable.replace(directory.resolve(LAST_ID_FILE), (Math.max(id, lastNodeId()) + "\n").getBytes(UTF_8));
     }
 
     /** Writes a node's configuration folder, with a new key and certificate. The settings add to those of all nodes. */

@@ -33,7 +33,8 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
     public static final Setting<Purpose> PURPOSE = choice("purpose", "production", Purpose.class);
 
-    public static final Setting<Integer> NODE_ID = number("node.id", "", 1, 10_000);
+    public static final int MAX_NODE_ID = 10_000;
+    public static final Setting<Integer> NODE_ID = number("node.id", "", 1, MAX_NODE_ID);
     public static final Setting<Integer> NODE_GENERATION = number("node.generation", "0", 0, 1_000_000);
     public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", "", "a folder", Path::of);
     public static final Setting<InetSocketAddress> HTTP_LISTEN = address("http.listen");

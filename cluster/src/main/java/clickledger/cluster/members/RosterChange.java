@@ -4,6 +4,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -49,13 +50,26 @@ public sealed interface RosterChange extends Request<Roster> {
 
     /** Adds a node under the next id. A node with no zone is a zone of its own. */
     @Format("roster.add")
-    record Add(String peerAddress, String url, @Nullable String zone) implements RosterChange {
+    record Add(
+            String peerAddress,
+            String url,
+            @Nullable String zone,
+            @Since(3) int afterId) implements RosterChange {
+        public Add(String peerAddress, String url, @Nullable String zone) {
+            this(peerAddress, url, zone, 0);
+        }
+
+        /** Its id is to be above this one, which a history that the control shard has lost may have given out. */
+        public Add after(int id) {
+            return new Add(peerAddress, url, zone, id);
+        }
+
         @Override
         public Roster applyTo(Roster roster) {
             if (active(roster.seats()).stream().anyMatch(member -> member.equals(member(member.id())))) {
                 return roster;
             }
-            Seat seat = new Seat(member(roster.lastId() + 1), Duty.ACTIVE);
+            Seat seat = new Seat(member(Math.max(roster.lastId(), afterId) + 1), Duty.ACTIVE);
             return reseat(
                     roster,
                     Stream.concat(roster.seats().stream(), Stream.of(seat)).toList());

@@ -37,6 +37,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, Sta
     final List<byte[]> commands = new ArrayList<>();
     final Set<Integer> notVouchedForBy = new HashSet<>();
     final Set<Integer> sentTo = new HashSet<>();
+    Runnable afterSync = () -> {};
     private final MemberId id;
     private final List<TestMember> group;
     private CompletableFuture<Void> diskMoves = CompletableFuture.completedFuture(null);
@@ -110,7 +111,9 @@ final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, Sta
     }
 
     @Override
-    public void mark(Mark mark, boolean proven) {}
+    public void mark(Mark mark, boolean proven) {
+        afterSync.run();
+    }
 
     @Override
     public int inquire(RaftMember asker, long fence, Consumer<Testimony> answers) {

@@ -14,6 +14,8 @@ public enum FormatGate {
     SET_ASIDE(3),
 
     // The nodes and their shards
+    /** A new node may skip ids that a lost history gave out. */
+    SKIPPED_NODE_IDS(3),
     /** Only a cluster that was created with it has an admin folder which knows whether it was founded. */
     FOUNDING_BY_COMMAND(3),
 

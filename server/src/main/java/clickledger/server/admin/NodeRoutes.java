@@ -1,5 +1,6 @@
 package clickledger.server.admin;
 
+import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.members.Roster;
@@ -7,6 +8,7 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
@@ -48,10 +50,12 @@ public final class NodeRoutes {
 
     record ShardPlace(String shard, List<Integer> voters, List<Integer> target, boolean inPlace) {}
 
+    /** @param afterId the highest id that the caller knows to have been given out */
     record Address(
             @Nullable String peerAddress,
             @Nullable String url,
             @Nullable String zone,
+            @Nullable Integer afterId,
             @Nullable Long version) {}
 
     /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
@@ -103,12 +107,27 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> add(Call call) {
         Address address = call.json(Address.class);
-        return audited(call, checked(address), address.version());
+        RosterChange.Add add = checked(address);
+        Integer afterId = address.afterId();
+        if (afterId == null) {
+            return audited(call, add, address.version());
+        }
+        if (afterId < 0 || afterId >= Setting.MAX_NODE_ID) {
+            throw Problem.invalid("after_id must be from 0 to " + (Setting.MAX_NODE_ID - 1));
+        }
+        return read().thenCompose(roster -> {
+            boolean skips = afterId > roster.lastId();
+            if (skips && !roster.allows(FormatGate.SKIPPED_NODE_IDS)) {
+                throw Problem.conflict(
+                        "the cluster has forgotten node " + afterId + "; finish the upgrade before adding one");
+            }
+            return audited(call, skips ? add.after(afterId) : add, address.version());
+        });
     }
 
     private CompletableFuture<Nodes> readdress(Call call) {
         Successor next = call.json(Successor.class);
-        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone(), null));
+        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone(), null, null));
         return audited(
                 call,
                 new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()),

@@ -16,6 +16,7 @@ import clickledger.raft.MemberId;
 import clickledger.raft.Message;
 import clickledger.raft.Voters;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,7 +42,7 @@ final class Conduct {
     /** Asking whether a newcomer serves is too dear for every task. */
     private static final long LOOK_MS = 10;
 
-    private record Heard(long atMs, Map<MarkFile.Key, Long> counts) {}
+    private record Heard(long atMs, Map<MarkFile.Key, Mark> marks) {}
 
     private record Answer(long term, long atMs) {}
 
@@ -61,7 +63,7 @@ final class Conduct {
     private final Map<RaftMember, Seen> members = new HashMap<>();
     private final Map<String, Set<String>> stopsForDamage = new HashMap<>();
     private final ArrayDeque<Heard> unchecked = new ArrayDeque<>();
-    private Map<MarkFile.Key, Long> heard = new HashMap<>();
+    private Map<MarkFile.Key, Mark> heard = new HashMap<>();
     private Function<MarkFile.Key, Mark> stored = _ -> Mark.NONE;
     private long lastStopMs;
 
@@ -122,11 +124,11 @@ final class Conduct {
                 && scheduler.nowMs() - unchecked.getFirst().atMs() >= MARK_SAVING_MS) {
             unchecked
                     .removeFirst()
-                    .counts()
-                    .forEach((log, count) -> scheduler.check(
-                            stored.apply(log).count() >= count,
+                    .marks()
+                    .forEach((log, mark) -> scheduler.check(
+                            isStored(log, mark),
                             Invariant.MARKS_ARE_STORED,
-                            () -> "node " + node.id() + " heard of " + count + " records of " + log + ", and holds "
+                            () -> "node " + node.id() + " heard " + mark + " of " + log + ", and holds "
                                     + stored.apply(log)));
         }
     }
@@ -202,11 +204,19 @@ final class Conduct {
         }
         MarkFile.Key log = new MarkFile.Key(from, letter.shard(), letter.from());
         if (stored.apply(log).run() == letter.mark().run()) {
-            heard.merge(log, letter.mark().count(), Math::max);
+            heard.merge(log, letter.mark(), BinaryOperator.maxBy(Comparator.comparingLong(Mark::count)));
         }
         if (letter.message() instanceof Message.Heard answer) {
             seen(member).answers.put(new MemberId(from, letter.from()), new Answer(answer.term(), scheduler.nowMs()));
         }
+    }
+
+    /** A late letter of a machine that was put back may come just after its new run's mark, which is lower, was taken. */
+    private boolean isStored(MarkFile.Key log, Mark mark) {
+        Mark held = stored.apply(log);
+        return held.count() >= mark.count()
+                || (held.run() != mark.run()
+                        && node.world().node(log.node()).promises().wasPutBackUnwitnessed());
     }
 
     private Seen seen(RaftMember member) {

@@ -38,6 +38,8 @@ public final class Promises {
     /** Logs that went back together with their marks, and the nodes to which each must never speak. */
     private Map<Incarnation, Set<Integer>> outdated = Map.of();
 
+    private boolean wasPutBackUnwitnessed;
+
     Promises(Node node) {
         this.node = node;
     }
@@ -85,6 +87,7 @@ public final class Promises {
         node.mount(oldData, oldConfig);
         logs.clear();
         outdated = forgetful;
+        wasPutBackUnwitnessed |= !onlyIfSafe;
         return true;
     }
 
@@ -115,6 +118,10 @@ public final class Promises {
     /** The harm to this file or folder of a shard can read as a torn write. */
     public void mayLoseTail(String path) {
         shortened.add(path.split("/", 2)[0]);
+    }
+
+    boolean wasPutBackUnwitnessed() {
+        return wasPutBackUnwitnessed;
     }
 
     void remounted(boolean withItsMarks) {
