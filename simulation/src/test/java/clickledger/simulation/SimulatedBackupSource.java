@@ -108,11 +108,6 @@ final class SimulatedBackupSource implements BackupSource {
     }
 
     @Override
-    public int formatVersion() {
-        return FormatVersion.newest();
-    }
-
-    @Override
     public boolean await(Duration limit, BooleanSupplier condition) {
         long startMs = scheduler.nowMs();
         while (!condition.getAsBoolean()) {

@@ -43,7 +43,9 @@ class LayeringTest {
             | java\\.io\\.(File|RandomAccessFile).*
             """, Pattern.COMMENTS);
 
-    private static final Pattern COMMON_POOL = Pattern.compile("""
+    private static final Pattern FORMAT_NUMBER = Pattern.compile(".*\\.(formatVersion|newestFormat|clusterFormat|FormatVersion\\.newest)\\(\\)");
+
+private static final Pattern COMMON_POOL = Pattern.compile("""
             java\\.util\\.concurrent\\.ForkJoinPool\\.commonPool.*
             | java\\.util\\.concurrent\\.Completable\\w+\\.(\\w+Async|delayedExecutor)\\((?!.*Executor).*
             | .*\\.parallel(Stream|Sort)?\\(.*
@@ -143,8 +145,18 @@ class LayeringTest {
                 .check(PRODUCT);
     }
 
-    @Test
-    void thePackagesOfAModuleHaveNoCycles() {
+    /** All other code names what it waits for in {@code FormatGate}, where it can be found and, a release later, deleted. */
+@Test
+void onlyTheUpgradeItselfReadsTheFormatVersion() {
+noClasses().that().haveNameNotMatching(
+".*\\.(Header|ReplicaContext|RunContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|FormatOneFence"
++ "|Upgrade(Routes)?|NodeRoutes|OfflineReplica|LoneContext)(\\$.*)?")
+.should().accessTargetWhere(describe("it gives a format version", (JavaAccess<?> access) -> FORMAT_NUMBER.matcher(access.getTarget().getFullName()).matches()))
+.check(PRODUCT);
+}
+
+@Test
+void thePackagesOfAModuleHaveNoCycles() {
         slices().assignedFrom(new Features())
                 .should()
                 .beFreeOfCycles()

@@ -1,11 +1,15 @@
 package clickledger.faults;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import java.util.regex.Pattern;
+import java.util.List;
+import clickledger.support.LastRelease;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.FormatVersion;
 import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.NextRelease;
 import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
 import clickledger.support.Command;
@@ -18,83 +22,90 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Moves a cluster between two builds whose formats differ by a version, while the recording clients run. */
+/** Moves a cluster between the last release and this build, while the recording clients run. */
 @Tag("faults")
 @StartsFirst
+@StartsFirst
+@Execution(ExecutionMode.CONCURRENT)
 class RollingUpgradeTest {
-    private static final int OLD = FormatVersion.newest();
-    private static final int NEW = OLD + 1;
 
-    @Test
-    void nodesGoForwardAndBackOneAtATimeUntilTheUpgradeIsFinished() throws Exception {
-        new Scenario("rolling-upgrade", 901).check(trial -> {
-            NextRelease next = NextRelease.build(trial.scratch("next-release"), NEW);
+private static final String OLD = "format version " + LastRelease.FORMAT_VERSION;
+private static final String NEW = "format version " + FormatVersion.newest();
 
-            restartOn(trial, 1, next);
-            assertThat(upgrade(trial, "finish").err()).contains("node 2 still runs release");
-            restartOn(trial, 2, next);
-            restartOn(trial, 3, next);
-            assertThat(cli(trial, "status").out()).contains("can go back until: clickledger upgrade finish");
+@Test
+void nodesGoForwardAndBackOneAtATime() throws Exception {
+LastRelease last = LastRelease.built();
+new Scenario("upgrade-and-back", 901).createdBy(last).check(trial -> {
+restartOn(trial, 1, null);
+assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + LastRelease.NAME);
+restartOn(trial, 2, null);
+trial.clients.awaitSealed(trial.cut());
+restartOn(trial, 3, null);
+assertThat(cli(trial, "status").out()).contains("can go back until: clickledger upgrade finish");
 
-            Patience.until(
-                    "the checkpoint that only the new build could read is held back",
-                    () -> Files.readString(trial.machines.node(1).logFile()).contains("control-0 saves no checkpoint"));
+// Now this build leads every shard. A backup has each of them store a checkpoint.
+trial.clients.awaitSealed(trial.cut());
+cli(trial, "token create books --role finance").succeeded();
+Command.run(trial.scratch(""), "backup", "--out=" + trial.scratch("backup")).succeeded();
+cli(trial, "token create edge --role ingest").succeeded();
 
-            // Every shard has now been led by the new build, and the old one reads all that it wrote.
-            restartOn(trial, 1, null);
-            assertThat(upgrade(trial, "status").out()).contains("format version " + OLD, "some nodes");
-            trial.machines.kill(2);
-            trial.expectService(1, 3);
-            assertThat(upgrade(trial, "finish").exitCode()).isNotZero();
-            trial.recover(2);
-            restartOn(trial, 1, next);
-            assertThat(hasLoggedNewEntries(trial)).isFalse();
+restartOn(trial, 1, last);
+assertThat(cli(trial, "upgrade status").out()).contains(OLD, "some nodes");
+trial.machines.kill(2);
+trial.expectService(1, 3);
+assertThat(cli(trial, "upgrade finish").exitCode()).isNotZero();
+trial.machines.install(2, last);
+trial.recover(2);
+restartOn(trial, 3, last);
 
-            assertThat(upgrade(trial, "finish").out()).contains("format version " + NEW);
-            Patience.until("the new format is logged", () -> hasLoggedNewEntries(trial));
-            Path control = trial.machines.node(1).dataDir().resolve("control-0/checkpoint");
-            Patience.until(
-                    "the checkpoint that was held back is saved",
-                    () -> Files.readString(control, ISO_8859_1).contains("control.checkpoint" + (char) NEW));
-            assertThat(upgrade(trial, "finish").out()).contains("format version " + NEW, "no upgrade");
+String dir = "--dir=" + trial.scratch("");
+assertThat(last.run(List.of("token", "list", dir))).contains("books", "edge");
+last.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
+assertAllWasUnderstood(trial);
+});
+}
 
-            trial.machines.stop(1);
-            trial.machines.install(1, null);
-            trial.machines.start(1);
-            Patience.until(
-                    "the old build has left",
-                    () -> trial.machines.node(1).process().isEmpty());
-            assertThat(trial.machines.node(1).logFile()).content().contains("has finished an upgrade");
-            restartOn(trial, 1, next);
-        });
-    }
+@Test
+void afterTheFinishNoNodeGoesBack() throws Exception {
+LastRelease last = LastRelease.built();
+new Scenario("upgrade-for-good", 902).createdBy(last).check(trial -> {
+restartOn(trial, 1, null);
+restartOn(trial, 1, last);
+for (int node : trial.machines.all()) { restartOn(trial, node, null); }
 
-    /** With no next release, on this one. */
-    private static void restartOn(Trial trial, int node, NextRelease release) throws IOException {
-        trial.machines.stop(node);
-        trial.machines.install(node, release);
-        trial.expectService(trial.machines.allBut(node));
-        trial.recover(node);
-    }
+assertThat(cli(trial, "upgrade finish").out()).contains(NEW);
+assertThat(cli(trial, "upgrade finish").out()).contains(NEW, "no upgrade");
+Patience.until("what waited for the finish works", () -> trial.endpoint(1).get("/v1/verdicts?click_id=none").path("standing_voids").isNumber());
+trial.expectService(trial.machines.all());
+assertAllWasUnderstood(trial);
 
-    private static boolean hasLoggedNewEntries(Trial trial) throws IOException {
-        try (Stream<Path> files = Files.list(trial.machines.node(1).dataDir().resolve("ledger-0/log"))) {
-            for (Path file : files.toList()) {
-                if (Files.readString(file, ISO_8859_1).contains("ledger.log.gather" + (char) NEW)) {
-                    return true;
-                }
-            }
-        } catch (NoSuchFileException _) {
-            // The log was trimmed meanwhile.
-        }
-        return false;
-    }
+trial.machines.stop(1);
+trial.machines.install(1, last);
+trial.machines.start(1);
+Patience.until("the last release has left", () -> trial.machines.node(1).process().isEmpty());
+assertThat(trial.machines.node(1).logFile()).content().contains("has finished an upgrade");
+restartOn(trial, 1, null);
+});
+}
 
-    private static Command upgrade(Trial trial, String verb) {
-        return cli(trial, "upgrade " + verb);
-    }
+/** With no release, on this build. */
+private static void restartOn(Trial trial, int node, LastRelease release) throws IOException {
+trial.machines.stop(node);
+trial.machines.install(node, release);
+trial.expectService(trial.machines.allBut(node));
+trial.recover(node);
+}
 
-    private static Command cli(Trial trial, String words) {
-        return Command.run(trial.scratch(""), words.split(" ", -1));
-    }
+/** A node that can't read a file or a message may get by with a copy or a retry, so the totals alone would not show it. */
+private static void assertAllWasUnderstood(Trial trial) throws IOException {
+for (int node : trial.machines.all()) {
+assertThat(Files.readAllLines(trial.machines.node(node).logFile()))
+.filteredOn(Pattern.compile("FormatException|needs a newer|needs format version|saves no checkpoint|damaged|gives up its vote").asPredicate())
+.as("the log of node %d", node).isEmpty();
+}
+}
+
+private static Command cli(Trial trial, String words) {
+return Command.run(trial.scratch(""), words.split(" ", -1));
+}
 }

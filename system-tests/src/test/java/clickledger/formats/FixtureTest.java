@@ -1,5 +1,6 @@
 package clickledger.formats;
 
+import clickledger.support.LastRelease;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.verdict;
@@ -37,7 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Opens the folders that each release wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
- * that is partly in checkpoints and partly in the logs, and a backup. Also opens the three-node clusters of 0.2.0 that
+ * that is partly in checkpoints and partly in the logs, and a backup. Also opens the three-node clusters that
  * {@code fixtures/write-killed.py} killed, which says what each holds. {@code 0.1.0-then-0.2.0} is the first
  * release's folder after 0.2.0 ran on it and took a backup. {@code format-1} is of the builds with format version 1. Their tokens are good for nothing else.
  */
@@ -146,7 +147,34 @@ class FixtureTest {
     }
 
     @Test
-    void aBackupOfThreeNodesIsRestoredWithItsRulesAndTokens() throws IOException {
+void aKilledClusterOfFormatVersion1LeavesThatVersionAndDropsItsUncommittedVoid() throws IOException {
+try (ManualCluster cluster = new ManualCluster(unpack("format-1-undone"), NOW)) {
+clickledger("status --wait --dir", folder).succeeded();
+eventually().untilAsserted(() -> assertThat(row(cluster.node(1).read("/v1/upgrade"), "format_version", "state")).isEqualTo("2 ready"));
+
+assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
+assertThat(duplicates(cluster, "after", 100)).isEqualTo(100);
+assertTheOpenDayBills(cluster, 399);
+assertThat(row(cluster.node(1).read("/v1/clicks?click_id=first-2"), "void")).isEqualTo("false");
+}
+}
+
+@Test
+void noNodeServesBesideOthersThatWriteFormatVersion1() throws IOException {
+Launch earlier = LastRelease.built().launch(Launch.BRIEF.jvmOptions());
+LocalCluster local = unpack("format-1-undone");
+try {
+local.node(1).start(Launch.BRIEF);
+local.start(earlier);
+eventually().until(() -> LocalCluster.isReady(local.node(2)) && LocalCluster.isReady(local.node(3)));
+
+eventually().untilAsserted(() -> assertThat(local.node(1).logFile()).content().contains("node 2 runs release 0.3.0", "Stop all nodes"));
+eventually().during(Duration.ofSeconds(3)).until(() -> !LocalCluster.isReady(local.node(1)));
+} finally { local.kill(); }
+}
+
+@Test
+void aBackupOfThreeNodesIsRestoredWithItsRulesAndTokens() throws IOException {
         unpack("0.2.0-tails");
 
         try (ManualCluster cluster = restore(Instant.parse("2027-01-06T10:45:00Z"))) {

@@ -1,5 +1,9 @@
 package clickledger.time;
 
+import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.Disk;
+import clickledger.core.backup.Snapshot;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,26 +175,20 @@ class ClockLeapTest {
                         .isBetween(before.minusSeconds(5), Instant.now());
             }
 
-            // In an upgrade that is not finished, the release before must be able to read it too.
-            BackupFolder backups = new BackupFolder(folder.resolve("backups"));
-            new Backup(inFormatOne(new HttpBackupSource(client)), backups, _ -> {}).take(1, false);
-            assertThat(backups.read("000003").completeThroughMs()).isLessThan(System.currentTimeMillis());
-            assertThat(folder.resolve("backups/000003.snapshot"))
-                    .content(StandardCharsets.ISO_8859_1)
-                    .contains("checkpoints")
-                    .doesNotContain("askedAtMs");
+            // As 0.3.0 wrote it for a cluster of format version 1.
+backUp();
+BackupFolder backups = new BackupFolder(folder.resolve("backups"));
+Snapshot whole = backups.read("000003");
+Disk disk = new LocalDisk(folder.resolve("backups"));
+SmallFile.write(disk, "000003.snapshot", 2, whole.askedAt(0));
+SmallFile.write(disk, "000003.asked", 2, new Asked(whole.askedAtMs()));
+assertThat(backups.read("000003").completeThroughMs()).isLessThan(System.currentTimeMillis());
             backUp();
             assertThat(folder.resolve("backups")).isDirectoryNotContaining("glob:**/000003.*");
         }
     }
 
-    private static BackupSource inFormatOne(BackupSource source) {
-        return (BackupSource) Proxy.newProxyInstance(
-                BackupSource.class.getClassLoader(),
-                new Class<?>[] {BackupSource.class},
-                (_, method, arguments) ->
-                        method.getName().equals("formatVersion") ? 1 : method.invoke(source, arguments));
-    }
+    private record Asked(long atMs) {}
 
     private EmbeddedCluster start(boolean asOnSeparateMachines) throws IOException {
         EmbeddedCluster cluster = new EmbeddedCluster(

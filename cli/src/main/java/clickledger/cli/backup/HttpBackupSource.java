@@ -108,11 +108,6 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
     }
 
     @Override
-    public int formatVersion() {
-        return client.get("/v1/upgrade").path("format_version").asInt(0);
-    }
-
-    @Override
     public boolean await(Duration limit, BooleanSupplier condition) {
         return Polling.until(limit, condition);
     }

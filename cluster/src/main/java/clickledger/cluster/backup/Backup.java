@@ -61,7 +61,7 @@ public final class Backup {
             return existing;
         });
         Snapshot snapshot = fittingSnapshot();
-        String name = folder.add(snapshot, source.formatVersion());
+        String name = folder.add(snapshot);
         scrub(snapshot, hasUnreadFiles);
         // Otherwise only an older snapshot may be fit to restore.
         if (unsealedLoss(snapshot).isEmpty()) {

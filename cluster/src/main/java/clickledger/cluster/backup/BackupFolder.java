@@ -55,7 +55,7 @@ public record BackupFolder(BlobStore store) {
             "000001.asked",
             "000001.asked.draft");
 
-    /** {@link Snapshot#askedAtMs} in a file of its own, while the release before must be able to read the snapshot. */
+    /** {@link Snapshot#askedAtMs} in a file of its own, as 0.3.0 wrote it for a cluster of format version 1. */
     @Format(value = "backup.asked", since = 2)
     private record Asked(long atMs) {}
 
@@ -204,13 +204,9 @@ public record BackupFolder(BlobStore store) {
     }
 
     /** Ends a backup, whose files must all be there, and returns its name. */
-    String add(Snapshot snapshot, int formatVersion) throws IOException {
+    String add(Snapshot snapshot) throws IOException {
         String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
-        boolean apart = formatVersion < 2 && snapshot.askedAtMs() != 0;
-        if (apart) {
-            SmallBlob.write(store, name + ASKED_SUFFIX, FORMAT, new Asked(snapshot.askedAtMs()));
-        }
-        SmallBlob.write(store, name + SUFFIX, FORMAT, apart ? snapshot.askedAt(0) : snapshot);
+        SmallBlob.write(store, name + SUFFIX, FORMAT,  snapshot);
         SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
         return name;
     }

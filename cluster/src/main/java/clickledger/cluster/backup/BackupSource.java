@@ -46,9 +46,6 @@ public interface BackupSource {
     /** The earliest of the cluster time, the nodes' wall clock and the caller's, since any of them may be ahead. */
     long earliestNowMs();
 
-    /** The one that the cluster writes. */
-    int formatVersion();
-
     /** Whether the condition came true in time. */
     boolean await(Duration limit, BooleanSupplier condition);
 

@@ -200,18 +200,8 @@ public final class StoryRoutes {
 
     private CompletableFuture<VerdictList> verdicts(Call call) {
         String clickId = clickId(call);
-        NodeServices asked = node.forCall(call);
-        return asked.ask(ShardId.CONTROL, new RosterChange.Read())
-                .thenCompose(roster -> {
-                    if (roster.formatVersion() < 2) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "the verdicts of a click over 62 days old can't be listed until the upgrade is finished");
-                    }
-                    return asked.ask(
-                            node.shardMap().clickShardOf(clickId),
-                            new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)));
-                })
+        return node.forCall(call).ask(node.shardMap().clickShardOf(clickId),
+                            new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }
 

@@ -1,5 +1,6 @@
 package clickledger.faults.rig;
 
+import clickledger.support.LastRelease;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
@@ -28,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 public final class Machines implements AutoCloseable {
     private final Network network = new Network();
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
-    private final Map<Integer, NextRelease> upgraded = new HashMap<>();
+    private final Map<Integer, LastRelease> onLastRelease = new HashMap<>();
     private final Consumer<String> note;
     private final LocalCluster cluster;
     private final List<String> jvmOptions;
@@ -39,7 +40,7 @@ public final class Machines implements AutoCloseable {
         this.note = note;
         port = Ports.free();
         slotsUsed = scenario.nodes;
-        cluster = LocalCluster.create(
+        cluster = scenario.creator != null ? createdByLastRelease(scenario, folder) : LocalCluster.create(
                 folder,
                 port,
                 new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls),
@@ -55,7 +56,17 @@ public final class Machines implements AutoCloseable {
         }
     }
 
-    public int[] all() {
+    private LocalCluster createdByLastRelease(Scenario scenario, Path folder) throws IOException {
+List<String> words = new ArrayList<>(List.of("local", "up", "--dir=" + folder, "--port=" + port, "--nodes=" + scenario.nodes, "--manual-clock=" + scenario.manualClock));
+scenario.settings.forEach((name, value) -> words.addAll(List.of("--set", name + "=" + value)));
+scenario.creator.run(words);
+LocalCluster created = LocalCluster.open(folder);
+created.kill();
+created.nodes().forEach(node -> onLastRelease.put(node.id(), scenario.creator));
+return created;
+}
+
+public int[] all() {
         return cluster.nodes().stream().mapToInt(LocalNode::id).toArray();
     }
 
@@ -116,10 +127,8 @@ public final class Machines implements AutoCloseable {
             if (smallDisks.containsKey(node)) {
                 prefix.addAll(smallDisk(node).prefix());
             }
-            if (upgraded.get(node) != null) {
-                prefix.addAll(upgraded.get(node).prefix());
-            }
-            node(node).start(new Launch(prefix, jvmOptions, TestNode.class.getName()));
+            LastRelease last = onLastRelease.get(node);
+node(node).start(last != null ? last.launch(jvmOptions) : new Launch(prefix, jvmOptions, TestNode.class.getName()));
         }
     }
 
@@ -141,9 +150,9 @@ public final class Machines implements AutoCloseable {
     }
 
     /** From its next start the node runs that release, or with null this one. */
-    public void install(int node, NextRelease release) {
-        note(release == null ? "install this release on" : "install the next release on", node);
-        upgraded.put(node, release);
+    public void install(int node, LastRelease release) {
+        note(release == null ? "install this release on" : "install the last release on", node);
+        onLastRelease.put(node, release);
     }
 
     /** SIGTERM, as for a planned restart. */

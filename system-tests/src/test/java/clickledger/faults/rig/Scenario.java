@@ -1,5 +1,6 @@
 package clickledger.faults.rig;
 
+import clickledger.support.LastRelease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class Scenario {
     int diskMib;
     boolean plantsBugs;
     boolean tls;
+LastRelease creator;
 
     /** Most nodes live for seconds, in which the optimising compiler would only take cores from them. */
     List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
@@ -69,7 +71,10 @@ public final class Scenario {
         return this;
     }
 
-    public Scenario onSmallDisks(int sizeMib) {
+    /** All nodes begin on that release. Their network can't be cut, and their clocks not shifted. */
+public Scenario createdBy(LastRelease release) { creator = release; return this; }
+
+public Scenario onSmallDisks(int sizeMib) {
         diskMib = sizeMib;
         return this;
     }
