@@ -26,7 +26,6 @@ class CalledOffDrainTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "whether the moves end")
     void alsoIfTheOthersHaveNoRoom() {
         drainAndResume(1200);
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.members;
 
+import java.util.Set;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ShardId;
@@ -12,14 +13,17 @@ import java.util.Map;
 /**
  * Works out new targets from the old with few moves. In order of importance: a shard's replicas lie in as many zones
  * as possible, each kind of shard is even over the nodes, and so are all together. Each move improves one of these and
- * harms no earlier one, so the search ends.
+ * harms no earlier one, so the search ends. When nodes are resumed, only they take replicas for the sake of the last, since a drain
+ * is mostly called off because the others lack room.
  */
 final class Rebalancing {
     private static final int KINDS = ShardId.Kind.values().length;
 
     private final Map<Integer, Load> loads = new LinkedHashMap<>();
 
-    private static final class Load {
+    private final Set<Integer> resumed;
+
+private static final class Load {
         final Member member;
         final int[] byKind = new int[KINDS];
         int total;
@@ -29,12 +33,12 @@ final class Rebalancing {
         }
     }
 
-    private Rebalancing(List<Member> active) {
+    private Rebalancing(List<Member> active, Set<Integer> resumed) {
+this.resumed = resumed;
         active.forEach(member -> loads.put(member.id(), new Load(member)));
     }
 
-    static List<Target> plan(List<Target> old, List<Member> active, int replicas) {
-        Rebalancing plan = new Rebalancing(active);
+    static List<Target> plan(List<Target> old, List<Member> active, int replicas, Set<Integer> resumed) { Rebalancing plan = new Rebalancing(active, resumed);
         List<Group> groups = old.stream().map(plan::keep).toList();
         groups.forEach(group -> group.resize(replicas));
         for (int leastGap = active.size(); leastGap > 0; leastGap /= 2) {
@@ -47,7 +51,9 @@ final class Rebalancing {
         return groups.stream().map(Group::target).toList();
     }
 
-    private Group keep(Target target) {
+    private boolean isResumed(Load load) { return resumed.contains(load.member.id()); }
+
+private Group keep(Target target) {
         Group group = new Group(target.shard());
         loads.values().stream()
                 .filter(load -> target.nodes().contains(load.member.id()))
@@ -81,7 +87,7 @@ final class Rebalancing {
                 remove(from);
                 Load to = leastStrained();
                 boolean better = byStrain.compare(to, from) < 0
-                        && (gap == 1 || othersInZone(to) < othersInZone(from) || ofKind(from) - ofKind(to) >= gap);
+                        && ((gap == 1 && (resumed.isEmpty() || isResumed(to))) || othersInZone(to) < othersInZone(from) || ofKind(from) - ofKind(to) >= gap);
                 add(better ? to : from);
                 if (better) {
                     return true;
@@ -110,7 +116,7 @@ final class Rebalancing {
         private Load leastStrained() {
             return loads.values().stream()
                     .filter(load -> !held.contains(load))
-                    .min(byStrain)
+                    .min(Comparator.comparingLong(this::othersInZone).thenComparingInt(this::ofKind).thenComparing(load -> !isResumed(load)).thenComparing(byStrain))
                     .orElseThrow();
         }
 

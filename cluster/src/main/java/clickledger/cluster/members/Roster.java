@@ -1,5 +1,7 @@
 package clickledger.cluster.members;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Placement;
@@ -98,9 +100,10 @@ public record Roster(
         return new Roster(version, replicas, lastId, seats, placed, formatVersion, sizing);
     }
 
-    boolean resumesANodeOf(Roster before) {
-        return before.seats.stream()
-                .anyMatch(seat -> seat.duty() != Duty.ACTIVE && seats.contains(new Seat(seat.member(), Duty.ACTIVE)));
+    /** The nodes that are active in those seats, and drained or leaving in these. */
+Set<Integer> resumedBy(List<Seat> next) {
+return seats.stream().filter(seat -> seat.duty() != Duty.ACTIVE && next.contains(new Seat(seat.member(), Duty.ACTIVE)))
+.map(seat -> seat.member().id()).collect(Collectors.toSet());
     }
 
     static List<Seat> staying(List<Seat> seats) {

@@ -225,7 +225,7 @@ public sealed interface RosterChange extends Request<Roster> {
                 replicas,
                 lastId,
                 seats,
-                Rebalancing.plan(roster.targets(), active, replicas),
+                Rebalancing.plan(roster.targets(), active, replicas, roster.resumedBy(seats)),
                 roster.formatVersion(),
                 sizing);
     }
