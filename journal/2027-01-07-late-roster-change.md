@@ -1,5 +1,7 @@
 # An answered change of the nodes was made again, and undid a newer one
 
+Superseded in part by [founding by command, and required versions](decisions/founding-is-a-command.md).
+
 **Found by** the independent check of the core, made by a model, on real nodes.
 
 **How it showed.** While the control leader was cut off, `replicas` was set to 3 and then to 5. Almost a minute later the cluster went back to 3. A removal that had been called off went through in the same way.

@@ -1,5 +1,7 @@
 # A gateway made an overtaken change again after its client had gone
 
+Superseded in part by [founding by command, and required versions](decisions/founding-is-a-command.md).
+
 **Found by** the independent check of the fixes to the list of nodes, made by a model.
 
 **How it shows.** Two changes come at once, and the loser's gateway is paused for 2 s. Its client repeats the drain on another node, and resumes. The gateway wakes and drains the node again.

@@ -1,5 +1,7 @@
 # A second founding erased the survivors
 
+Superseded in part by [founding by command, and required versions](decisions/founding-is-a-command.md).
+
 **Found by** the independent check of the operator's tools, made by a model.
 
 **How it showed.** A cluster had grown from three nodes to five, and lost its three founders. As the runbook said, their new machines were started from `init`'s folders. They founded an empty

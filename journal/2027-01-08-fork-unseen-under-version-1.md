@@ -1,5 +1,7 @@
 # Before `upgrade finish`, a forked replica never served again
 
+Superseded in part by [never serving format version 1](decisions/format-1-is-only-read.md).
+
 **Found by** the simulation, [once in 600 forks](2027-01-07-fork-witness-drained.md) in which the witness was drained. With a witness that simply returns it was far from rare: 17 of 30 schedules under format version 1 had a node that stayed unready, or a shard with no sound leader.
 
 **Cause.** A replica that has committed what its leader lacks finds that out by a question of format version 2, and never asked under version 1. If the machine that was put back had also set its log aside, the shard was left with no majority.

@@ -1,5 +1,7 @@
 # Before `upgrade finish`, going on from a survivor billed clicks twice
 
+Superseded in part by [never serving format version 1](decisions/format-1-is-only-read.md).
+
 **Found by** the independent check of the operator's tools, made by a model.
 
 **How it showed.** Four nodes run this release, and still write format version 1. One is down over a seal, two others are lost, and the runbook is followed.

@@ -10,7 +10,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Four nodes hold two shards of each kind, and one is drained and resumed. Only the click shards have files to wait with. */

@@ -4,7 +4,6 @@ import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Futures;

@@ -1,17 +1,17 @@
 package clickledger.simulation;
 
-import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.control.ControlReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.identity.FoundingState;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterKeeper;
+import clickledger.core.control.ControlReplica;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
-import clickledger.core.replica.Request;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -23,13 +23,19 @@ class UnfinishedUpgradeTest {
     /** By mistake, it saves a record of format version 3 whatever the cluster writes. */
     private record Hasty() implements Concern {
         @Override
-        public Object apply(Object entry) { return entry; }
+        public Object apply(Object entry) {
+            return entry;
+        }
 
         @Override
-        public byte[] state() { return Wire.encode(new FoundingState.Read()); }
+        public byte[] state() {
+            return Wire.encode(new FoundingState.Read());
+        }
 
         @Override
-        public CompletableFuture<?> handle(Request<?> request) { return null; }
+        public CompletableFuture<?> handle(Request<?> request) {
+            return null;
+        }
     }
 
     @Test
@@ -39,12 +45,21 @@ class UnfinishedUpgradeTest {
         Roster last = new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), 2, null);
         Replica.Factory others = Product.replicas();
         Replica.Factory control = ControlReplica.factory(Map.of(
-                RosterKeeper.NAME, (concern, saved) -> new RosterKeeper(concern, saved, last), "hasty", (_, _) -> new Hasty()));
-        World world = new World(scheduler, Setup.oneShardOfEachKind(), 3,
-                (context, checkpoint) -> (context.shard().equals(ShardId.CONTROL) ? control : others).open(context, checkpoint));
+                RosterKeeper.NAME,
+                (concern, saved) -> new RosterKeeper(concern, saved, last),
+                "hasty",
+                (_, _) -> new Hasty()));
+        World world = new World(
+                scheduler,
+                Setup.oneShardOfEachKind(),
+                3,
+                (context, checkpoint) ->
+                        (context.shard().equals(ShardId.CONTROL) ? control : others).open(context, checkpoint));
         world.beginWithFormat(2);
         Inspector inspector = new Inspector(world);
-        long version = inspector.ask(ShardId.CONTROL, new RosterChange.AtVersion(0, new RosterChange.Read())).version();
+        long version = inspector
+                .ask(ShardId.CONTROL, new RosterChange.AtVersion(0, new RosterChange.Read()))
+                .version();
 
         var _ = world.outside().callLeader(ShardId.CONTROL, new SaveCheckpoint(), 120_000);
         scheduler.runFor(30_000);

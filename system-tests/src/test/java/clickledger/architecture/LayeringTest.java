@@ -43,9 +43,10 @@ class LayeringTest {
             | java\\.io\\.(File|RandomAccessFile).*
             """, Pattern.COMMENTS);
 
-    private static final Pattern FORMAT_NUMBER = Pattern.compile(".*\\.(formatVersion|newestFormat|clusterFormat|FormatVersion\\.newest)\\(\\)");
+    private static final Pattern FORMAT_NUMBER =
+            Pattern.compile(".*\\.(formatVersion|newestFormat|clusterFormat|FormatVersion\\.newest)\\(\\)");
 
-private static final Pattern COMMON_POOL = Pattern.compile("""
+    private static final Pattern COMMON_POOL = Pattern.compile("""
             java\\.util\\.concurrent\\.ForkJoinPool\\.commonPool.*
             | java\\.util\\.concurrent\\.Completable\\w+\\.(\\w+Async|delayedExecutor)\\((?!.*Executor).*
             | .*\\.parallel(Stream|Sort)?\\(.*
@@ -146,17 +147,24 @@ private static final Pattern COMMON_POOL = Pattern.compile("""
     }
 
     /** All other code names what it waits for in {@code FormatGate}, where it can be found and, a release later, deleted. */
-@Test
-void onlyTheUpgradeItselfReadsTheFormatVersion() {
-noClasses().that().haveNameNotMatching(
-".*\\.(Header|ReplicaContext|RunContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|FormatOneFence"
-+ "|Upgrade(Routes)?|NodeRoutes|OfflineReplica|LoneContext)(\\$.*)?")
-.should().accessTargetWhere(describe("it gives a format version", (JavaAccess<?> access) -> FORMAT_NUMBER.matcher(access.getTarget().getFullName()).matches()))
-.check(PRODUCT);
-}
+    @Test
+    void onlyTheUpgradeItselfReadsTheFormatVersion() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(
+                        ".*\\.(Header|ReplicaContext|InstanceContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|FormatOneFence"
+                                + "|Upgrade(Routes)?|NodeRoutes|OfflineReplica|LoneContext)(\\$.*)?")
+                .should()
+                .accessTargetWhere(describe(
+                        "it gives a format version",
+                        (JavaAccess<?> access) -> FORMAT_NUMBER
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .check(PRODUCT);
+    }
 
-@Test
-void thePackagesOfAModuleHaveNoCycles() {
+    @Test
+    void thePackagesOfAModuleHaveNoCycles() {
         slices().assignedFrom(new Features())
                 .should()
                 .beFreeOfCycles()

@@ -1,11 +1,5 @@
 package clickledger.faults;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import java.util.regex.Pattern;
-import java.util.List;
-import clickledger.support.LastRelease;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.FormatVersion;
@@ -13,99 +7,113 @@ import clickledger.faults.clients.Patience;
 import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
 import clickledger.support.Command;
+import clickledger.support.LastRelease;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Moves a cluster between the last release and this build, while the recording clients run. */
 @Tag("faults")
 @StartsFirst
-@StartsFirst
 @Execution(ExecutionMode.CONCURRENT)
 class RollingUpgradeTest {
 
-private static final String OLD = "format version " + LastRelease.FORMAT_VERSION;
-private static final String NEW = "format version " + FormatVersion.newest();
+    private static final String OLD = "format version " + LastRelease.FORMAT_VERSION;
+    private static final String NEW = "format version " + FormatVersion.newest();
 
-@Test
-void nodesGoForwardAndBackOneAtATime() throws Exception {
-LastRelease last = LastRelease.built();
-new Scenario("upgrade-and-back", 901).createdBy(last).check(trial -> {
-restartOn(trial, 1, null);
-assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + LastRelease.NAME);
-restartOn(trial, 2, null);
-trial.clients.awaitSealed(trial.cut());
-restartOn(trial, 3, null);
-assertThat(cli(trial, "status").out()).contains("can go back until: clickledger upgrade finish");
+    @Test
+    void nodesGoForwardAndBackOneAtATime() throws Exception {
+        LastRelease last = LastRelease.built();
+        new Scenario("upgrade-and-back", 901).createdBy(last).check(trial -> {
+            restartOn(trial, 1, null);
+            assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + LastRelease.NAME);
+            restartOn(trial, 2, null);
+            trial.clients.awaitSealed(trial.cut());
+            restartOn(trial, 3, null);
+            assertThat(cli(trial, "status").out()).contains("can go back until: clickledger upgrade finish");
 
-// Now this build leads every shard. A backup has each of them store a checkpoint.
-trial.clients.awaitSealed(trial.cut());
-cli(trial, "token create books --role finance").succeeded();
-Command.run(trial.scratch(""), "backup", "--out=" + trial.scratch("backup")).succeeded();
-cli(trial, "token create edge --role ingest").succeeded();
+            // Now this build leads every shard. A backup has each of them store a checkpoint.
+            trial.clients.awaitSealed(trial.cut());
+            cli(trial, "token create books --role finance").succeeded();
+            Command.run(trial.scratch(""), "backup", "--out=" + trial.scratch("backup"))
+                    .succeeded();
+            cli(trial, "token create edge --role ingest").succeeded();
 
-restartOn(trial, 1, last);
-assertThat(cli(trial, "upgrade status").out()).contains(OLD, "some nodes");
-trial.machines.kill(2);
-trial.expectService(1, 3);
-assertThat(cli(trial, "upgrade finish").exitCode()).isNotZero();
-trial.machines.install(2, last);
-trial.recover(2);
-restartOn(trial, 3, last);
+            restartOn(trial, 1, last);
+            assertThat(cli(trial, "upgrade status").out()).contains(OLD, "some nodes");
+            trial.machines.kill(2);
+            trial.expectService(1, 3);
+            assertThat(cli(trial, "upgrade finish").exitCode()).isNotZero();
+            trial.machines.install(2, last);
+            trial.recover(2);
+            restartOn(trial, 3, last);
 
-String dir = "--dir=" + trial.scratch("");
-assertThat(last.run(List.of("token", "list", dir))).contains("books", "edge");
-last.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
-assertAllWasUnderstood(trial);
-});
-}
+            String dir = "--dir=" + trial.scratch("");
+            assertThat(last.run(List.of("token", "list", dir))).contains("books", "edge");
+            last.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
+            assertAllWasUnderstood(trial);
+        });
+    }
 
-@Test
-void afterTheFinishNoNodeGoesBack() throws Exception {
-LastRelease last = LastRelease.built();
-new Scenario("upgrade-for-good", 902).createdBy(last).check(trial -> {
-restartOn(trial, 1, null);
-restartOn(trial, 1, last);
-for (int node : trial.machines.all()) { restartOn(trial, node, null); }
+    @Test
+    void afterTheFinishNoNodeGoesBack() throws Exception {
+        LastRelease last = LastRelease.built();
+        new Scenario("upgrade-for-good", 902).createdBy(last).check(trial -> {
+            restartOn(trial, 1, null);
+            restartOn(trial, 1, last);
+            for (int node : trial.machines.all()) {
+                restartOn(trial, node, null);
+            }
 
-assertThat(cli(trial, "upgrade finish").out()).contains(NEW);
-assertThat(cli(trial, "upgrade finish").out()).contains(NEW, "no upgrade");
-Patience.until("what waited for the finish works", () -> trial.endpoint(1).get("/v1/verdicts?click_id=none").path("standing_voids").isNumber());
-trial.expectService(trial.machines.all());
-assertAllWasUnderstood(trial);
+            assertThat(cli(trial, "upgrade finish").out()).contains(NEW);
+            assertThat(cli(trial, "upgrade finish").out()).contains(NEW, "no upgrade");
+            Patience.until(
+                    "what waited for the finish works",
+                    () -> trial.endpoint(1)
+                            .get("/v1/verdicts?click_id=none")
+                            .path("standing_voids")
+                            .isNumber());
+            trial.expectService(trial.machines.all());
+            assertAllWasUnderstood(trial);
 
-trial.machines.stop(1);
-trial.machines.install(1, last);
-trial.machines.start(1);
-Patience.until("the last release has left", () -> trial.machines.node(1).process().isEmpty());
-assertThat(trial.machines.node(1).logFile()).content().contains("has finished an upgrade");
-restartOn(trial, 1, null);
-});
-}
+            trial.machines.stop(1);
+            trial.machines.install(1, last);
+            trial.machines.start(1);
+            Patience.until(
+                    "the last release has left",
+                    () -> trial.machines.node(1).process().isEmpty());
+            assertThat(trial.machines.node(1).logFile()).content().contains("has finished an upgrade");
+            restartOn(trial, 1, null);
+        });
+    }
 
-/** With no release, on this build. */
-private static void restartOn(Trial trial, int node, LastRelease release) throws IOException {
-trial.machines.stop(node);
-trial.machines.install(node, release);
-trial.expectService(trial.machines.allBut(node));
-trial.recover(node);
-}
+    /** With no release, on this build. */
+    private static void restartOn(Trial trial, int node, LastRelease release) throws IOException {
+        trial.machines.stop(node);
+        trial.machines.install(node, release);
+        trial.expectService(trial.machines.allBut(node));
+        trial.recover(node);
+    }
 
-/** A node that can't read a file or a message may get by with a copy or a retry, so the totals alone would not show it. */
-private static void assertAllWasUnderstood(Trial trial) throws IOException {
-for (int node : trial.machines.all()) {
-assertThat(Files.readAllLines(trial.machines.node(node).logFile()))
-.filteredOn(Pattern.compile("FormatException|needs a newer|needs format version|saves no checkpoint|damaged|gives up its vote").asPredicate())
-.as("the log of node %d", node).isEmpty();
-}
-}
+    /** A node that can't read a file or a message may get by with a copy or a retry, so the totals alone would not show it. */
+    private static void assertAllWasUnderstood(Trial trial) throws IOException {
+        for (int node : trial.machines.all()) {
+            assertThat(Files.readAllLines(trial.machines.node(node).logFile()))
+                    .filteredOn(Pattern.compile(
+                                    "FormatException|needs a newer|needs format version|saves no checkpoint|damaged|gives up its vote")
+                            .asPredicate())
+                    .as("the log of node %d", node)
+                    .isEmpty();
+        }
+    }
 
-private static Command cli(Trial trial, String words) {
-return Command.run(trial.scratch(""), words.split(" ", -1));
-}
+    private static Command cli(Trial trial, String words) {
+        return Command.run(trial.scratch(""), words.split(" ", -1));
+    }
 }

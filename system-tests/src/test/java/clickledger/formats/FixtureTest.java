@@ -1,6 +1,5 @@
 package clickledger.formats;
 
-import clickledger.support.LastRelease;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.verdict;
@@ -15,6 +14,7 @@ import clickledger.cli.local.LocalNode;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
+import clickledger.support.LastRelease;
 import clickledger.support.Ports;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
@@ -147,34 +147,42 @@ class FixtureTest {
     }
 
     @Test
-void aKilledClusterOfFormatVersion1LeavesThatVersionAndDropsItsUncommittedVoid() throws IOException {
-try (ManualCluster cluster = new ManualCluster(unpack("format-1-undone"), NOW)) {
-clickledger("status --wait --dir", folder).succeeded();
-eventually().untilAsserted(() -> assertThat(row(cluster.node(1).read("/v1/upgrade"), "format_version", "state")).isEqualTo("2 ready"));
+    void aKilledClusterOfFormatVersion1LeavesThatVersionAndDropsItsUncommittedVoid() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("format-1-undone"), NOW)) {
+            clickledger("status --wait --dir", folder).succeeded();
+            eventually()
+                    .untilAsserted(() -> assertThat(row(cluster.node(1).read("/v1/upgrade"), "format_version", "state"))
+                            .isEqualTo("2 ready"));
 
-assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
-assertThat(duplicates(cluster, "after", 100)).isEqualTo(100);
-assertTheOpenDayBills(cluster, 399);
-assertThat(row(cluster.node(1).read("/v1/clicks?click_id=first-2"), "void")).isEqualTo("false");
-}
-}
+            assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
+            assertThat(duplicates(cluster, "after", 100)).isEqualTo(100);
+            assertTheOpenDayBills(cluster, 399);
+            assertThat(row(cluster.node(1).read("/v1/clicks?click_id=first-2"), "void"))
+                    .isEqualTo("false");
+        }
+    }
 
-@Test
-void noNodeServesBesideOthersThatWriteFormatVersion1() throws IOException {
-Launch earlier = LastRelease.built().launch(Launch.BRIEF.jvmOptions());
-LocalCluster local = unpack("format-1-undone");
-try {
-local.node(1).start(Launch.BRIEF);
-local.start(earlier);
-eventually().until(() -> LocalCluster.isReady(local.node(2)) && LocalCluster.isReady(local.node(3)));
+    @Test
+    void noNodeServesBesideOthersThatWriteFormatVersion1() throws IOException {
+        Launch earlier = LastRelease.built().launch(Launch.BRIEF.jvmOptions());
+        LocalCluster local = unpack("format-1-undone");
+        try {
+            local.node(1).start(Launch.BRIEF);
+            local.start(earlier);
+            eventually().until(() -> LocalCluster.isReady(local.node(2)) && LocalCluster.isReady(local.node(3)));
 
-eventually().untilAsserted(() -> assertThat(local.node(1).logFile()).content().contains("node 2 runs release 0.3.0", "Stop all nodes"));
-eventually().during(Duration.ofSeconds(3)).until(() -> !LocalCluster.isReady(local.node(1)));
-} finally { local.kill(); }
-}
+            eventually()
+                    .untilAsserted(() -> assertThat(local.node(1).logFile())
+                            .content()
+                            .contains("node 2 runs release 0.3.0", "Stop all nodes"));
+            eventually().during(Duration.ofSeconds(3)).until(() -> !LocalCluster.isReady(local.node(1)));
+        } finally {
+            local.kill();
+        }
+    }
 
-@Test
-void aBackupOfThreeNodesIsRestoredWithItsRulesAndTokens() throws IOException {
+    @Test
+    void aBackupOfThreeNodesIsRestoredWithItsRulesAndTokens() throws IOException {
         unpack("0.2.0-tails");
 
         try (ManualCluster cluster = restore(Instant.parse("2027-01-06T10:45:00Z"))) {

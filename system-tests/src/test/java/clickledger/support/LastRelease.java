@@ -26,8 +26,14 @@ public final class LastRelease {
             Files.createDirectories(HOME);
             assumeTrue(
                     exitCodeOf(new ProcessBuilder("sh", "-c", "git cat-file -e " + COMMIT)) == 0,
-                    "release " + NAME + " is built from commit " + COMMIT + ", which git can't find here; fetch the whole history");
-            succeed(List.of("bash", "-c", "set -o pipefail; git -C .. archive $0 | tar x -C \"$1\" --exclude=journal", COMMIT, HOME.toString()));
+                    "release " + NAME + " is built from commit " + COMMIT
+                            + ", which git can't find here; fetch the whole history");
+            succeed(List.of(
+                    "bash",
+                    "-c",
+                    "set -o pipefail; git -C .. archive $0 | tar x -C \"$1\" --exclude=journal",
+                    COMMIT,
+                    HOME.toString()));
             new LastRelease().run(List.of("--version"));
         }
         return new LastRelease();
@@ -35,7 +41,8 @@ public final class LastRelease {
 
     /** Runs its command, which must succeed, and gives all that it printed. */
     public String run(List<String> words) throws IOException {
-        List<String> command = new ArrayList<>(List.of(HOME.resolve("clickledger").toString()));
+        List<String> command =
+                new ArrayList<>(List.of(HOME.resolve("clickledger").toString()));
         command.addAll(words);
         return succeed(command);
     }
@@ -47,7 +54,8 @@ public final class LastRelease {
 
     private static String succeed(List<String> command) throws IOException {
         Path output = Files.createTempFile(HOME, "command", ".txt");
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         int exitCode = exitCodeOf(builder);
         String printed = Files.readString(output);

@@ -1,26 +1,22 @@
 package clickledger.time;
 
-import clickledger.cluster.machine.SmallFile;
-import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.machine.Disk;
-import clickledger.core.backup.Snapshot;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.ClickLedgerClient;
-import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
-import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.backup.Snapshot;
 import clickledger.server.node.Node;
 import clickledger.storage.disk.Durable;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -176,13 +172,13 @@ class ClockLeapTest {
             }
 
             // As 0.3.0 wrote it for a cluster of format version 1.
-backUp();
-BackupFolder backups = new BackupFolder(folder.resolve("backups"));
-Snapshot whole = backups.read("000003");
-Disk disk = new LocalDisk(folder.resolve("backups"));
-SmallFile.write(disk, "000003.snapshot", 2, whole.askedAt(0));
-SmallFile.write(disk, "000003.asked", 2, new Asked(whole.askedAtMs()));
-assertThat(backups.read("000003").completeThroughMs()).isLessThan(System.currentTimeMillis());
+            backUp();
+            BackupFolder backups = new BackupFolder(folder.resolve("backups"));
+            Snapshot whole = backups.read("000003");
+            Disk disk = new LocalDisk(folder.resolve("backups"));
+            SmallFile.write(disk, "000003.snapshot", 2, whole.askedAt(0));
+            SmallFile.write(disk, "000003.asked", 2, new Asked(whole.askedAtMs()));
+            assertThat(backups.read("000003").completeThroughMs()).isLessThan(System.currentTimeMillis());
             backUp();
             assertThat(folder.resolve("backups")).isDirectoryNotContaining("glob:**/000003.*");
         }

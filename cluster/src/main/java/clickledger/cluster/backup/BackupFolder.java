@@ -206,7 +206,7 @@ public record BackupFolder(BlobStore store) {
     /** Ends a backup, whose files must all be there, and returns its name. */
     String add(Snapshot snapshot) throws IOException {
         String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
-        SmallBlob.write(store, name + SUFFIX, FORMAT,  snapshot);
+        SmallBlob.write(store, name + SUFFIX, FORMAT, snapshot);
         SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
         return name;
     }

@@ -1,6 +1,5 @@
 package clickledger.cluster.members;
 
-import java.util.Set;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ShardId;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Works out new targets from the old with few moves. In order of importance: a shard's replicas lie in as many zones
@@ -23,7 +23,7 @@ final class Rebalancing {
 
     private final Set<Integer> resumed;
 
-private static final class Load {
+    private static final class Load {
         final Member member;
         final int[] byKind = new int[KINDS];
         int total;
@@ -34,11 +34,12 @@ private static final class Load {
     }
 
     private Rebalancing(List<Member> active, Set<Integer> resumed) {
-this.resumed = resumed;
+        this.resumed = resumed;
         active.forEach(member -> loads.put(member.id(), new Load(member)));
     }
 
-    static List<Target> plan(List<Target> old, List<Member> active, int replicas, Set<Integer> resumed) { Rebalancing plan = new Rebalancing(active, resumed);
+    static List<Target> plan(List<Target> old, List<Member> active, int replicas, Set<Integer> resumed) {
+        Rebalancing plan = new Rebalancing(active, resumed);
         List<Group> groups = old.stream().map(plan::keep).toList();
         groups.forEach(group -> group.resize(replicas));
         for (int leastGap = active.size(); leastGap > 0; leastGap /= 2) {
@@ -51,9 +52,11 @@ this.resumed = resumed;
         return groups.stream().map(Group::target).toList();
     }
 
-    private boolean isResumed(Load load) { return resumed.contains(load.member.id()); }
+    private boolean isResumed(Load load) {
+        return resumed.contains(load.member.id());
+    }
 
-private Group keep(Target target) {
+    private Group keep(Target target) {
         Group group = new Group(target.shard());
         loads.values().stream()
                 .filter(load -> target.nodes().contains(load.member.id()))
@@ -87,7 +90,9 @@ private Group keep(Target target) {
                 remove(from);
                 Load to = leastStrained();
                 boolean better = byStrain.compare(to, from) < 0
-                        && ((gap == 1 && (resumed.isEmpty() || isResumed(to))) || othersInZone(to) < othersInZone(from) || ofKind(from) - ofKind(to) >= gap);
+                        && ((gap == 1 && (resumed.isEmpty() || isResumed(to)))
+                                || othersInZone(to) < othersInZone(from)
+                                || ofKind(from) - ofKind(to) >= gap);
                 add(better ? to : from);
                 if (better) {
                     return true;
@@ -116,7 +121,10 @@ private Group keep(Target target) {
         private Load leastStrained() {
             return loads.values().stream()
                     .filter(load -> !held.contains(load))
-                    .min(Comparator.comparingLong(this::othersInZone).thenComparingInt(this::ofKind).thenComparing(load -> !isResumed(load)).thenComparing(byStrain))
+                    .min(Comparator.comparingLong(this::othersInZone)
+                            .thenComparingInt(this::ofKind)
+                            .thenComparing(load -> !isResumed(load))
+                            .thenComparing(byStrain))
                     .orElseThrow();
         }
 

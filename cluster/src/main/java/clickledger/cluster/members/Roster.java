@@ -1,7 +1,5 @@
 package clickledger.cluster.members;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Placement;
@@ -12,7 +10,9 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,9 +101,11 @@ public record Roster(
     }
 
     /** The nodes that are active in those seats, and drained or leaving in these. */
-Set<Integer> resumedBy(List<Seat> next) {
-return seats.stream().filter(seat -> seat.duty() != Duty.ACTIVE && next.contains(new Seat(seat.member(), Duty.ACTIVE)))
-.map(seat -> seat.member().id()).collect(Collectors.toSet());
+    Set<Integer> resumedBy(List<Seat> next) {
+        return seats.stream()
+                .filter(seat -> seat.duty() != Duty.ACTIVE && next.contains(new Seat(seat.member(), Duty.ACTIVE)))
+                .map(seat -> seat.member().id())
+                .collect(Collectors.toSet());
     }
 
     static List<Seat> staying(List<Seat> seats) {

@@ -141,7 +141,8 @@ public final class RosterKeeper implements Concern {
     private Roster plan(RosterChange change) {
         Roster before = roster.withFirstSizing(chosenAtCreation);
         Roster next = change.applyTo(before);
-        return next.replicas() < before.replicas() || !before.resumedBy(next.seats()).isEmpty()
+        return next.replicas() < before.replicas()
+                        || !before.resumedBy(next.seats()).isEmpty()
                 ? change.applyTo(before.asPlaced(control.replica().shards()::votingNodes))
                 : next;
     }

@@ -1,6 +1,5 @@
 package clickledger.server.explain;
 
-import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.ClickStory;
@@ -10,8 +9,6 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Refusal;
-import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
@@ -200,8 +197,10 @@ public final class StoryRoutes {
 
     private CompletableFuture<VerdictList> verdicts(Call call) {
         String clickId = clickId(call);
-        return node.forCall(call).ask(node.shardMap().clickShardOf(clickId),
-                            new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
+        return node.forCall(call)
+                .ask(
+                        node.shardMap().clickShardOf(clickId),
+                        new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }
 

@@ -1,6 +1,5 @@
 package clickledger.faults.rig;
 
-import clickledger.support.LastRelease;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
@@ -9,6 +8,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.faults.clients.Patience;
+import clickledger.support.LastRelease;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,13 +40,15 @@ public final class Machines implements AutoCloseable {
         this.note = note;
         port = Ports.free();
         slotsUsed = scenario.nodes;
-        cluster = scenario.creator != null ? createdByLastRelease(scenario, folder) : LocalCluster.create(
-                folder,
-                port,
-                new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls),
-                node -> scenario.tls
-                        ? LocalPorts.peerPort(port, node)
-                        : network.proxy(node, LocalPorts.peerPort(port, node)));
+        cluster = scenario.creator != null
+                ? createdByLastRelease(scenario, folder)
+                : LocalCluster.create(
+                        folder,
+                        port,
+                        new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls),
+                        node -> scenario.tls
+                                ? LocalPorts.peerPort(port, node)
+                                : network.proxy(node, LocalPorts.peerPort(port, node)));
         jvmOptions = new ArrayList<>(scenario.jvmOptions);
         jvmOptions.add("-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
         for (int node : scenario.diskMib == 0 ? new int[0] : all()) {
@@ -57,16 +59,22 @@ public final class Machines implements AutoCloseable {
     }
 
     private LocalCluster createdByLastRelease(Scenario scenario, Path folder) throws IOException {
-List<String> words = new ArrayList<>(List.of("local", "up", "--dir=" + folder, "--port=" + port, "--nodes=" + scenario.nodes, "--manual-clock=" + scenario.manualClock));
-scenario.settings.forEach((name, value) -> words.addAll(List.of("--set", name + "=" + value)));
-scenario.creator.run(words);
-LocalCluster created = LocalCluster.open(folder);
-created.kill();
-created.nodes().forEach(node -> onLastRelease.put(node.id(), scenario.creator));
-return created;
-}
+        List<String> words = new ArrayList<>(List.of(
+                "local",
+                "up",
+                "--dir=" + folder,
+                "--port=" + port,
+                "--nodes=" + scenario.nodes,
+                "--manual-clock=" + scenario.manualClock));
+        scenario.settings.forEach((name, value) -> words.addAll(List.of("--set", name + "=" + value)));
+        scenario.creator.run(words);
+        LocalCluster created = LocalCluster.open(folder);
+        created.kill();
+        created.nodes().forEach(node -> onLastRelease.put(node.id(), scenario.creator));
+        return created;
+    }
 
-public int[] all() {
+    public int[] all() {
         return cluster.nodes().stream().mapToInt(LocalNode::id).toArray();
     }
 
@@ -128,7 +136,11 @@ public int[] all() {
                 prefix.addAll(smallDisk(node).prefix());
             }
             LastRelease last = onLastRelease.get(node);
-node(node).start(last != null ? last.launch(jvmOptions) : new Launch(prefix, jvmOptions, TestNode.class.getName()));
+            node(node)
+                    .start(
+                            last != null
+                                    ? last.launch(jvmOptions)
+                                    : new Launch(prefix, jvmOptions, TestNode.class.getName()));
         }
     }
 

@@ -30,7 +30,7 @@ public final class Scenario {
     int diskMib;
     boolean plantsBugs;
     boolean tls;
-LastRelease creator;
+    LastRelease creator;
 
     /** Most nodes live for seconds, in which the optimising compiler would only take cores from them. */
     List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
@@ -72,9 +72,12 @@ LastRelease creator;
     }
 
     /** All nodes begin on that release. Their network can't be cut, and their clocks not shifted. */
-public Scenario createdBy(LastRelease release) { creator = release; return this; }
+    public Scenario createdBy(LastRelease release) {
+        creator = release;
+        return this;
+    }
 
-public Scenario onSmallDisks(int sizeMib) {
+    public Scenario onSmallDisks(int sizeMib) {
         diskMib = sizeMib;
         return this;
     }
