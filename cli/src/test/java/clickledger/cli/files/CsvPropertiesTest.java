@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Seeded files of known clicks, against what {@code import} makes of them. {@code -Dcsv.files=N} tries more. */
+@Tag("slow")
 class CsvPropertiesTest {
     private static final int FILES = Integer.getInteger("csv.files", 1000);
     private static final int ROWS = 20;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code import} and {@code void} make of files, as {@code --dry-run} shows it. */
+@Tag("slow")
 class FileReadingTest {
     private static final String HEADER = "click_id,advertiser_id,ad_id,event_time,cost_micros,source\n";
     private static final String CLICK = """

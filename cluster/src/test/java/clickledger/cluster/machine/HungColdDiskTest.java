@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A pipe without a writer stands for a file on a share that hangs: opening it never returns. */
+@Tag("slow")
 class HungColdDiskTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int TURNS = 12;

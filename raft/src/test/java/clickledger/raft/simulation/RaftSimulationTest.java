@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Seeded schedules of the core alone. {@code -Draft.schedules=N} runs more, from {@code -Draft.seed=S}, and a single one is
  * printed step by step. {@code -Draft.manners=false} checks only outcomes.
  */
+@Tag("slow")
 class RaftSimulationTest {
     @ParameterizedTest(name = "machines are put back: {0}")
     @ValueSource(booleans = {false, true})

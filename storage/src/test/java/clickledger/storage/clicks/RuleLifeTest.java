@@ -34,11 +34,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits and the states of fraud rules, over one real click shard. The simulation covers faults. */
+@Tag("slow")
 class RuleLifeTest {
     private static final long MINUTE_MS = 60_000;
     private static final long END_MS = START_MS + 10 * DAY_MS;

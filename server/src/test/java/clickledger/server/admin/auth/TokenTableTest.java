@@ -25,9 +25,11 @@ import clickledger.testkit.LoneControl;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the token table does with requests that overlap or repeat. */
+@Tag("slow")
 class TokenTableTest {
     private static final String ADMIN_SHA_256 = "admin's";
     private static final Create OPS = new Create("ops", Role.OPERATOR, null, "ops's", "admin");
