@@ -216,7 +216,7 @@ final class Faults {
     }
 
     private void stickLoop() {
-        anyNode().stickLoop(pick(world.spec().allShards()), random.nextInt(8000));
+        anyNode().stickLoop(pick(world.spec().initialMap().allShards()), random.nextInt(8000));
     }
 
     private void changeLeader() {
@@ -242,7 +242,7 @@ final class Faults {
     }
 
     private void stepOfABackup() {
-        ShardId shard = pick(world.spec().allShards());
+        ShardId shard = pick(world.spec().initialMap().allShards());
         if (shard.kind() == ShardId.Kind.CLICK) {
             var _ = world.outside().callLeader(shard, new HoldBatches(random.nextInt(5000)), 1000);
         }

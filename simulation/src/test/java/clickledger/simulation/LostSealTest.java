@@ -92,7 +92,7 @@ class LostSealTest {
     }
 
     private static void run(boolean fork) {
-        List<ShardId> shards = Setup.small(16, false, 0).spec().allShards();
+        List<ShardId> shards = Setup.small(16, false, 0).spec().initialMap().allShards();
         Runs.all(LongStream.range(0, SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
             List<ShardId> losers = IntStream.range(0, shards.size())
                     .filter(bit -> ((seed % MIXES + 1) >> bit & 1) == 1)
@@ -156,7 +156,7 @@ class LostSealTest {
                     seal(period);
                 }
                 if (scheduler.chance(0.5)) {
-                    world.spec().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
+                    world.spec().initialMap().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
                 }
             });
             // The last moves of the manual clock may have been lost too.
@@ -230,7 +230,7 @@ class LostSealTest {
                 audit.checkFigures(seal);
                 carriedFileChecks.add(() -> audit.checkCarried(seal));
                 billed += seal.clicks();
-                for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
+                for (ShardId ledger : world.spec().initialMap().ledgerShards()) {
                     Seal.LedgerClose sealed = seal.ledgers().get(ledger);
                     Sealing.HashedPeriod held =
                             inspector.ask(ledger, new Sealing.HashPeriod(period, sealed.firstInvoiceNumber()));

@@ -167,7 +167,7 @@ final class Schedule {
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
             inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
         }
-        for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
+        for (ShardId ledger : world.spec().initialMap().ledgerShards()) {
             inspector.await(ledger, new ReadStatus(), status -> status.watermarkMs() >= endMs);
         }
         return endMs;

@@ -37,7 +37,7 @@ class SetAsideLogTest {
                 EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
         await(() -> world.nodes().stream().allMatch(Node::ready));
         write("a");
-        world.spec().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
+        world.spec().initialMap().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
         scheduler.runFor(2000);
         write("b");
     }

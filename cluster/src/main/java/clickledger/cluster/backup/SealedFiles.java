@@ -27,10 +27,10 @@ final class SealedFiles {
         int sealed = ControlSnapshot.lastSeal(snapshot.of(ShardId.CONTROL))
                 .map(Seal::period)
                 .orElse(spec.firstPeriod() - 1);
-        for (ShardId shard : spec.shards(ShardId.Kind.LEDGER)) {
+        for (ShardId shard : spec.initialMap().ledgerShards()) {
             listed.put(shard, LedgerFiles.through(sealed, spec, snapshot.of(shard)));
         }
-        for (ShardId shard : spec.shards(ShardId.Kind.CLICK)) {
+        for (ShardId shard : spec.initialMap().clickShards()) {
             listed.put(
                     shard,
                     ClickProgress.of(snapshot.of(shard)).archive().days().stream()

@@ -98,7 +98,7 @@ public final class RaftHost implements ReplicaHost {
         DiskSpace space = new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE));
         MendHistory mends = new MendHistory(machine);
         Quarantine quarantine = new Quarantine(machine, shards, new HostedReplicas(factories, mends));
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             quarantine.recover(shard);
         }
         HostServices services = new HostServices(
@@ -113,7 +113,7 @@ public final class RaftHost implements ReplicaHost {
                         transport,
                         new Inquiries(machine.loop(), transport, peers),
                         Runtime.getRuntime().maxMemory() / 8,
-                        config.spec().allShards().size()),
+                        config.spec().initialMap().allShards().size()),
                 identity,
                 space,
                 new ReadProbe(machine),
@@ -305,7 +305,7 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private Stream<ShardId> foundedHere() {
-        return services.config().spec().allShards().stream()
+        return services.config().spec().initialMap().allShards().stream()
                 .filter(shard -> services.placement().nodes(shard).contains(services.self()));
     }
 

@@ -69,7 +69,7 @@ public final class DiskIdentity {
         bootMarks = new BootMarks(machine.boot());
         if (label.diskId() == newDiskId) {
             // Now and not when it founds, since an image of the blank disk would found with the same id again.
-            for (ShardId shard : config.spec().allShards()) {
+            for (ShardId shard : config.spec().initialMap().allShards()) {
                 bootMarks.begin(shard, new MemberId(label.node(), newDiskId));
             }
         }
@@ -187,7 +187,7 @@ public final class DiskIdentity {
             label.settled().write(machine.data());
         }
         List<ShardId> expected = new ArrayList<>();
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             if (stored(shard).isExpected()) {
                 expected.add(shard);
             }
@@ -198,7 +198,7 @@ public final class DiskIdentity {
     private void found(FirstDisks founders) throws IOException {
         MemberId self = new MemberId(label.node(), label.diskId());
         Placement placement = config.definition().placement();
-        for (ShardId shard : config.spec().allShards()) {
+        for (ShardId shard : config.spec().initialMap().allShards()) {
             List<MemberId> voters = placement.nodes(shard).stream()
                     .map(node -> founders.of(node).orElseThrow())
                     .toList();

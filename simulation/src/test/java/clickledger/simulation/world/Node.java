@@ -273,7 +273,7 @@ public final class Node {
 
     /** Likewise, and it may have to mend files. */
     public void expectDamagedFiles() {
-        expectDamagedFiles(world.spec().allShards());
+        expectDamagedFiles(world.spec().initialMap().allShards());
     }
 
     private void expectDamagedFiles(List<ShardId> shards) {
@@ -291,7 +291,7 @@ public final class Node {
 
     /** As {@link #expectDamagedFiles}, but only the shards that have these paths may mend. */
     public void expectDamagedFilesAt(List<String> paths) {
-        expectDamagedFiles(world.spec().allShards().stream()
+        expectDamagedFiles(world.spec().initialMap().allShards().stream()
                 .filter(shard -> paths.stream().anyMatch(path -> path.startsWith(shard + "/")))
                 .toList());
     }

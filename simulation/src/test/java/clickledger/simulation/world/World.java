@@ -61,7 +61,7 @@ public final class World {
         this.replicas = replicas;
         network = new Network(scheduler);
         definition = define(spec, nodeCount, null);
-        spec.allShards().forEach(shard -> groups.put(shard, new Group(this, shard)));
+        spec.initialMap().allShards().forEach(shard -> groups.put(shard, new Group(this, shard)));
         IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id)));
         scheduler.after(0, () -> nodes.forEach(Node::start));
         new TimeBounds(this).watch();
