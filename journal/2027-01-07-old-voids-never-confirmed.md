@@ -1,5 +1,7 @@
 # Many old voids of unknown ids were never confirmed
 
+Superseded in part by [A search belongs to the void](decisions/void-searches.md).
+
 **Found by** the independent check under stress, made by a model (K34).
 
 **How it showed.** One request of 10,000 voids, two days old, for ids that the cluster doesn't have, got 503 or 429 for as long as it was repeated. Other tokens' voids were

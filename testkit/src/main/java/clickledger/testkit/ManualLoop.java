@@ -18,6 +18,7 @@ public final class ManualLoop implements Loop {
     private final List<Runnable> heldQueries = new ArrayList<>();
     private boolean holding;
     private boolean holdingQueries;
+    private long searchMs;
     private long nowMs;
     private long scheduled;
 
@@ -50,6 +51,11 @@ public final class ManualLoop implements Loop {
         }
     }
 
+    /** From now on each step of a search takes this long. */
+    public void delaySearches(long stepMs) {
+        searchMs = stepMs;
+    }
+
     @Override
     public void execute(Runnable task) {
         schedule(0, task);
@@ -73,6 +79,16 @@ public final class ManualLoop implements Loop {
         } else {
             execute(() -> complete(result, work));
         }
+        return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> search(Callable<T> work) {
+        if (searchMs == 0) {
+            return background(work);
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        schedule(searchMs, () -> complete(result, work));
         return result;
     }
 

@@ -82,9 +82,9 @@ public final class LocalMachine implements Machine, AutoCloseable {
         return peerThreads;
     }
 
-    /** For long computing. */
-    public Executor background() {
-        return workers.background();
+    /** For the long answers of other nodes. */
+    public Executor decoders() {
+        return workers.decoders();
     }
 
     @Override

@@ -57,6 +57,11 @@ final class ThreadLoop implements ReplicaLoop {
     }
 
     @Override
+    public <T> CompletableFuture<T> search(Callable<T> work) {
+        return adopt(submit(workers.searches(), work));
+    }
+
+    @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {
         return submit(workers.queries(), work);
     }

@@ -11,21 +11,27 @@ import java.util.concurrent.TimeUnit;
 /**
  * The threads that a node's replicas share.
  *
- * @param background for long computing and writing
+ * @param background for the replicas' own long computing and writing
  * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself,
  *     and none waits long for a cold disk.
+ * @param searches for the searches of history that writes need
+ * @param decoders for the long answers of other nodes, most of which are to reads
  * @param blocking for work that mostly waits for a disk; each user bounds its own share
  */
-record Workers(ExecutorService background, ExecutorService queries, ExecutorService blocking) implements AutoCloseable {
+record Workers(
+        ExecutorService background,
+        ExecutorService queries,
+        ExecutorService searches,
+        ExecutorService decoders,
+        ExecutorService blocking)
+        implements AutoCloseable {
     static Workers create() {
         int cores = Runtime.getRuntime().availableProcessors();
-        ThreadFactory queryThreads = new LowPriorityThreads("query", 5);
         return new Workers(
                 bounded(named("background"), Math.max(4, cores), 65_536),
-                bounded(
-                        task -> queryThreads.newThread(() -> ColdCalls.runImpatiently(task)),
-                        Math.max(24, cores),
-                        4096),
+                bounded(forUsers("query"), Math.max(24, cores), 4096),
+                bounded(forUsers("search"), Math.max(4, cores), 4096),
+                bounded(named("decoder"), Math.max(4, cores), 65_536),
                 Executors.newCachedThreadPool(named("blocking")));
     }
 
@@ -34,7 +40,15 @@ record Workers(ExecutorService background, ExecutorService queries, ExecutorServ
     public void close() {
         background.shutdown();
         queries.shutdown();
+        searches.shutdown();
+        decoders.shutdown();
         blocking.shutdown();
+    }
+
+    /** They give way to writes and publishing, and no hung cold disk holds them. */
+    private static ThreadFactory forUsers(String name) {
+        ThreadFactory threads = new LowPriorityThreads(name, 5);
+        return task -> threads.newThread(() -> ColdCalls.runImpatiently(task));
     }
 
     private static ThreadFactory named(String name) {

@@ -63,7 +63,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         this.tls = tls;
         loop = machine.loop();
         threads = machine.peerThreads();
-        decoders = machine.background();
+        decoders = machine.decoders();
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
     }

@@ -73,7 +73,7 @@ final class HistoryReplay implements SegmentReplay.Listener {
     public void verdicts(List<VerdictRow> rows) {
         long stampMs = rows.getFirst().stampMs();
         List<Verdict> given = rows.stream().map(VerdictRow::verdict).toList();
-        VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish();
+        VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish(ids.history());
         Writes.VerdictGroup group = new Writes.VerdictGroup(given, stampMs, Writes.Found.of(found.candidates()));
         List<List<Candidate>> candidates = Writes.Found.byIndex(
                 new EntryVoids(id -> ids.find(id, stampMs), stampMs)

@@ -1,46 +1,47 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
-import clickledger.core.replica.Refusal;
-import java.util.concurrent.Callable;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/**
- * Runs a shard's searches of its history off the loop. One for thousands of unknown ids can take minutes, so large ones
- * run one at a time, and their wait gets only other large ones refused.
- */
+/** Runs the searches of a shard's history that writes need, off the loop. Their callers take turns, a step at a time. */
 final class HistorySearches {
-    private static final int MAX_SMALL_VOIDS = 100;
+    /** A search has one step waiting, and its owner bounds how long it is wanted. */
+    private static final FairQueue.Limits TURNS = new FairQueue.Limits(3, 2, 4, Long.MAX_VALUE);
 
+    private final IdIndex ids;
     private final Loop loop;
-    private final WriteBacklog small;
-    private final WriteBacklog large;
-    private CompletableFuture<Done> lastLarge = CompletableFuture.completedFuture(Done.DONE);
+    private final FairQueue turns;
 
-    HistorySearches(Loop loop) {
+    HistorySearches(IdIndex ids, Loop loop) {
+        this.ids = ids;
         this.loop = loop;
-        small = new WriteBacklog(loop);
-        large = new WriteBacklog(loop);
+        turns = new FairQueue(loop, TURNS);
     }
 
-    /**
-     * The future completes on the loop.
-     *
-     * @param bytes of the request that waits for it
-     */
-    <T> CompletableFuture<T> run(int voids, int bytes, Callable<T> search) {
-        boolean isSmall = voids <= MAX_SMALL_VOIDS;
-        WriteBacklog backlog = isSmall ? small : large;
-        if (backlog.isFull()) {
-            throw new Refusal(Refusal.Code.OVERLOADED, "is still searching for the clicks of old voids");
-        }
-        CompletableFuture<T> found =
-                isSmall ? loop.background(search) : lastLarge.thenCompose(_ -> loop.background(search));
-        if (!isSmall) {
-            lastLarge = found.handle((_, _) -> Done.DONE);
-        }
-        backlog.add(bytes, found);
-        return found;
+    /** The step gets the history as it is when its turn comes. The future completes on the loop. */
+    <T> CompletableFuture<T> run(String caller, Function<IdHistory, T> step) {
+        return turns.run(caller, () -> {
+            IdHistory history = ids.history();
+            return loop.search(() -> step.apply(history));
+        });
+    }
+
+    /** Gives the seekers all their attempts that are stored now. */
+    CompletableFuture<Done> sweep(String caller, List<? extends IdHistory.Seeker> seekers) {
+        return sweep(caller, seekers, 0, ids.nextPosition());
+    }
+
+    private CompletableFuture<Done> sweep(
+            String caller, List<? extends IdHistory.Seeker> seekers, long from, long end) {
+        return from >= end
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : run(caller, history -> history.sweepStep(seekers, false, from))
+                        .thenCompose(next -> sweep(caller, seekers, next, end));
     }
 }

@@ -65,7 +65,7 @@ final class Leader {
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
-        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs, new HistorySearches(context.loop()));
+        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -80,6 +80,7 @@ final class Leader {
         if (attemptLookups != null) {
             attemptLookups.stop();
         }
+        voidLookups.stop(notLeader());
         attemptLookups = leading ? new AttemptLookups(context, ids, this::lookedUp, this::refuseOldIds) : null;
         proposer = leading
                 ? new Proposer(

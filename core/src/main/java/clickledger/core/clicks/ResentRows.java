@@ -12,6 +12,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,16 +73,14 @@ final class ResentRows {
 
     private final ReplicaContext context;
     private final ClickMachine machine;
-    private final IdIndex ids;
     private final EarlyWrites writes;
     private final HistorySearches searches;
 
     ResentRows(ReplicaContext context, ClickMachine machine, IdIndex ids, EarlyWrites writes) {
         this.context = context;
         this.machine = machine;
-        this.ids = ids;
         this.writes = writes;
-        searches = new HistorySearches(context.loop());
+        searches = new HistorySearches(ids, context.loop());
     }
 
     /**
@@ -93,7 +92,7 @@ final class ResentRows {
         for (AttemptRows row = new AttemptRows(request.rows()); row.next(); ) {
             attempts.add(row.toAttempt());
         }
-        return search(request.rows().length, nowMs -> {
+        return search(nowMs -> {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < attempts.size(); place++) {
                         long stampMs = request.stampsMs()[place];
@@ -118,7 +117,7 @@ final class ResentRows {
      */
     CompletableFuture<Stored> store(RescuedVerdicts request) {
         List<RescuedVerdicts.Row> rows = request.rows();
-        return search(rows.size(), nowMs -> {
+        return search(nowMs -> {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < rows.size(); place++) {
                         RescuedVerdicts.Row row = rows.get(place);
@@ -179,13 +178,10 @@ final class ResentRows {
     }
 
     /** Gives what the seekers found, by their rows' places. A deposed leader must not say that the shard has a row. */
-    private CompletableFuture<Map<Integer, StoredAttempt>> search(
-            int bytes, LongFunction<Map<Integer, Nearest>> seekersAt) {
+    private CompletableFuture<Map<Integer, StoredAttempt>> search(LongFunction<Map<Integer, Nearest>> seekersAt) {
         return context.readBarrier().thenCompose(_ -> {
             Map<Integer, Nearest> seekers = seekersAt.apply(machine.stampMs());
-            IdHistory history = ids.history();
-            return searches.run(seekers.size(), bytes, () -> {
-                history.sweep(List.copyOf(seekers.values()), false);
+            return searches.sweep(Query.CLUSTER, List.copyOf(seekers.values())).thenApply(_ -> {
                 Map<Integer, StoredAttempt> found = new HashMap<>();
                 seekers.forEach((place, seeker) -> found.compute(place, (_, _) -> seeker.found));
                 return found;

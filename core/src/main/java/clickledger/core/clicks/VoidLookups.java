@@ -5,7 +5,10 @@ import static clickledger.core.model.ClickRules.HORIZON_MS;
 import static clickledger.core.model.ClickRules.MAX_AGE_MS;
 import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
 import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
+import static java.util.Objects.requireNonNull;
 
+import clickledger.core.clicks.VoidSearches.Answer;
+import clickledger.core.clicks.VoidSearches.Question;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
@@ -17,10 +20,13 @@ import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +37,28 @@ import java.util.function.Supplier;
 /**
  * Finds the clicks of voids before they join an entry. What only files hold is read off the loop, so that no click waits
  * behind those reads. {@link EntryVoids} adds what was stored meanwhile.
- *
- * @param stampMs gives the stamp that this replica has applied
  */
-record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches searches) {
+final class VoidLookups {
     /** A void's time may be a horizon before a duplicate's, and that a horizon before its click's. */
     private static final long FARTHEST_BACK_MS = VERDICT_REACH_MS + 2 * HORIZON_MS;
+
+    /** The leader's backlog bounds what waits. */
+    private static final FairQueue.Limits READS = new FairQueue.Limits(6, 4, Integer.MAX_VALUE, Long.MAX_VALUE);
+
+    private final IdIndex ids;
+    private final Loop loop;
+    private final LongSupplier stampMs;
+    private final FairQueue readTurns;
+    private final VoidSearches searches;
+
+    /** @param stampMs gives the stamp that this replica has applied */
+    VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
+        this.ids = ids;
+        this.loop = loop;
+        this.stampMs = stampMs;
+        readTurns = new FairQueue(loop, READS);
+        searches = new VoidSearches(ids, loop, stampMs);
+    }
 
     /**
      * What was known at one stamp.
@@ -59,20 +81,25 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches
                 .filter(verdict -> isRecentVoid(verdict, nowMs))
                 .map(Verdict::clickId)
                 .toList());
-        CompletableFuture<Map<String, FiledClick>> read =
-                reads == null ? CompletableFuture.completedFuture(Map.of()) : loop.background(reads::get);
+        CompletableFuture<Map<String, FiledClick>> read = reads == null
+                ? CompletableFuture.completedFuture(Map.of())
+                : readTurns.run(verdicts.getFirst().author(), () -> loop.blocking(reads::get));
         return read.thenApply(filed -> {
             Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
-            begun.targets.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
+            begun.questions.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
             return begun;
         });
     }
 
     /** The rest, for a request of so many bytes. The future completes on the loop. */
     CompletableFuture<Result> finish(Search begun, int bytes) {
-        return begun.targets.isEmpty()
-                ? CompletableFuture.completedFuture(begun.finish())
-                : searches.run(begun.targets.size(), bytes, begun::finish);
+        return begun.questions.isEmpty()
+                ? CompletableFuture.completedFuture(begun.with(List.of()))
+                : searches.find(List.copyOf(begun.questions.values()), bytes).thenApply(begun::with);
+    }
+
+    void stop(Refusal why) {
+        searches.stop(why);
     }
 
     private static boolean isRecentVoid(Verdict verdict, long nowMs) {
@@ -82,16 +109,14 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches
 
     /** Begins on the loop with each id's latest click, which settles most voids, and finishes in the history. */
     static final class Search {
-        private final IdHistory history;
         private final Map<String, FiledClick> filed;
         private final long nowMs;
         private final List<List<Candidate>> candidates;
-        private final Map<Integer, Target> targets = new HashMap<>();
+        private final Map<Integer, Question> questions = new LinkedHashMap<>();
 
         Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
             this.filed = filed;
             this.nowMs = nowMs;
-            history = ids.history();
             candidates = new ArrayList<>(Collections.nCopies(verdicts.size(), List.of()));
             IdIndex.Lookup index = ids.lookUp(new AttemptRows(new byte[0]), nowMs);
             for (int i = 0; i < verdicts.size(); i++) {
@@ -115,15 +140,35 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches
                 if (span != null && target.isSettledBy(span, nowMs + FRESH_MS)) {
                     candidates.set(place, List.of(new Candidate(span.click(), span.distanceMs(timeMs))));
                 } else {
-                    targets.put(place, target);
+                    VoidSearches.Key key = new VoidSearches.Key(
+                            verdict.author(),
+                            verdict.verdictId(),
+                            verdict.clickId(),
+                            timeMs,
+                            verdict.advertiserId(),
+                            span == null ? null : span.click());
+                    questions.put(place, new Question(key, target));
                 }
             }
         }
 
-        Result finish() {
-            Map<Target, List<Candidate>> found = new NearClicks(history, nowMs + FRESH_MS).find(targets.values());
-            targets.forEach((place, target) -> candidates.set(place, found.getOrDefault(target, List.of())));
-            return new Result(nowMs, candidates, filed);
+        /** The rest, on this thread. */
+        Result finish(IdHistory history) {
+            List<Target> targets =
+                    questions.values().stream().map(Question::target).toList();
+            Map<Target, List<Candidate>> found = NearClicks.find(history, targets, nowMs + FRESH_MS);
+            return with(targets.stream()
+                    .map(target -> new Answer(nowMs, requireNonNull(found.get(target))))
+                    .toList());
+        }
+
+        /** An answer to an earlier try is older, and the entry must be brought up from there. */
+        private Result with(List<Answer> answers) {
+            Iterator<Answer> next = answers.iterator();
+            questions
+                    .keySet()
+                    .forEach(place -> candidates.set(place, next.next().candidates()));
+            return new Result(answers.stream().mapToLong(Answer::stampMs).min().orElse(nowMs), candidates, filed);
         }
     }
 }

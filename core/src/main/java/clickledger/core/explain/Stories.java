@@ -182,7 +182,7 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, IdHistory history, long nowMs) {
         NearClicks.Target target = new NearClicks.Target(clickId, timeMs, null, 0, nowMs);
         List<Charge> nearest = Candidate.nearest(
-                new NearClicks(history, nowMs).find(List.of(target)).getOrDefault(target, List.of()));
+                NearClicks.find(history, List.of(target), nowMs).getOrDefault(target, List.of()));
         if (nearest.size() > 1) {
             throw new Refusal(Refusal.Code.CONFLICT, "two clicks with this click_id are equally near that event_time");
         }

@@ -65,7 +65,7 @@ record UntoldClicks(IdHistory history, ToLongFunction<Verdict> voidPositions) {
         NearClicks.Target target =
                 new NearClicks.Target(verdict.clickId(), timeMs, verdict.advertiserId(), 0, voiding.stampMs());
         List<Candidate> near = Objects.requireNonNull(
-                new NearClicks(history, voiding.stampMs()).find(List.of(target)).get(target));
+                NearClicks.find(history, List.of(target), voiding.stampMs()).get(target));
         // The index may have dropped the attempts, which leaves the click's own time.
         ToLongFunction<StoredAttempt> distanceMs = click -> near.stream()
                 .filter(candidate ->

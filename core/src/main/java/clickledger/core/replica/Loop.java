@@ -15,11 +15,19 @@ public interface Loop extends Executor {
     /** Elapsed real time, for lingers and intervals. Never a stamp, and never used while applying an entry. */
     long elapsedMs();
 
-    /** Runs long work, such as writing a file, on another thread. The future completes on the loop. */
+    /**
+     * Runs the replica's own long work, such as writing a file, on another thread. The future completes on the loop. Publishes
+     * and checkpoints queue here, so it is not for work whose size or amount a user chooses.
+     */
     <T> CompletableFuture<T> background(Callable<T> work);
 
     /** Like {@link #background}, for work that waits for a disk and must not queue behind long computing. */
     default <T> CompletableFuture<T> blocking(Callable<T> work) {
+        return background(work);
+    }
+
+    /** Like {@link #background}, for a step of a search that a user's write asks for. Only other searches wait behind it. */
+    default <T> CompletableFuture<T> search(Callable<T> work) {
         return background(work);
     }
 

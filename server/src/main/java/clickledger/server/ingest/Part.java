@@ -26,6 +26,11 @@ abstract class Part {
     /** Adds a result for each item that was not simply accepted. The part's statuses start at {@code first}. */
     abstract void explain(Stored stored, int first, List<ItemResult> results);
 
+    /** Whether they may leave in one message, which the shard stores or refuses whole. */
+    boolean mayJoin(Part other) {
+        return true;
+    }
+
     final int items() {
         return indexes.size();
     }

@@ -72,7 +72,9 @@ final class ShardQueue<P extends Part> {
     void send(List<P> parts) {
         for (int first = 0, end = 0; first < parts.size(); first = end) {
             int bytes = parts.get(end++).bytes();
-            while (end < parts.size() && bytes + parts.get(end).bytes() <= MESSAGE_BYTES) {
+            while (end < parts.size()
+                    && parts.get(first).mayJoin(parts.get(end))
+                    && bytes + parts.get(end).bytes() <= MESSAGE_BYTES) {
                 bytes += parts.get(end++).bytes();
             }
             sendMessage(parts.subList(first, end), TIMEOUT_MS);

@@ -52,6 +52,13 @@ final class VerdictPart extends Part {
         return bytes;
     }
 
+    /** One token's slow search must not get another's verdicts refused. */
+    @Override
+    boolean mayJoin(Part other) {
+        return other instanceof VerdictPart part
+                && part.verdicts.getFirst().author().equals(verdicts.getFirst().author());
+    }
+
     @Override
     void explain(Stored stored, int first, List<ItemResult> results) {
         for (int item = 0; item < items(); item++) {

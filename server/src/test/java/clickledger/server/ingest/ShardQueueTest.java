@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.ShardMap;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Bytes;
@@ -17,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,26 @@ class ShardQueueTest {
 
         assertThat(queue.isFull()).isTrue();
         assertThat(queue.isStalled()).as("the shard still counts as failing").isTrue();
+    }
+
+    /** A shard refuses a whole message while it searches for one of its voids. */
+    @Test
+    void theVerdictsOfTwoTokensNeverShareAMessage() {
+        ShardQueue<VerdictPart> verdicts = new ShardQueue<>(cluster, ShardId.click(0), VerdictPart::join, 100);
+
+        verdicts.send(Stream.of("ann", "ann", "bob").map(ShardQueueTest::voidBy).toList());
+
+        assertThat(cluster.asked(StoreVerdicts.class))
+                .extracting(message ->
+                        message.verdicts().stream().map(Verdict::author).toList())
+                .containsExactly(List.of("ann", "ann"), List.of("bob"));
+    }
+
+    private static VerdictPart voidBy(String author) {
+        VerdictPart part = new VerdictPart();
+        part.add(0, new Verdict("v", "c", Verdict.Action.VOID, null, null, author), false);
+        part.reportTo(new Results(1, List.of()));
+        return part;
     }
 
     private void sendOne() {

@@ -32,6 +32,12 @@ final class SegmentHistory implements IdHistory {
     /** How many matches are read at a time, since one id can fill a segment. */
     private static final int READ_ROWS = 1024;
 
+    /** The work of a step, in rows read: about a tenth of a second. */
+    private static final int ROWS_A_STEP = 100_000;
+
+    /** What looking up one id in a locator costs, in rows read. */
+    private static final int ROWS_A_LOOKUP = 10;
+
     private final IdHash hash;
     private final ArchivedRows archive;
     private final List<Segment> rolled;
@@ -100,13 +106,29 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public void sweep(List<? extends Seeker> seekers, boolean clicksOnly) {
+        sweep(seekers, clicksOnly, 0, Long.MAX_VALUE);
+    }
+
+    @Override
+    public long sweepStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition) {
+        return sweep(
+                seekers.stream().filter(seeker -> !seeker.isDone()).toList(), clicksOnly, fromPosition, ROWS_A_STEP);
+    }
+
+    private long sweep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition, long maxWork) {
         Queue<Seeker> ahead = new PriorityQueue<>(Comparator.comparingLong(Seeker::fromMs));
         ahead.addAll(seekers);
         // The seekers whose attempts may be in the segment at hand. Most are done in their first one.
         Map<String, List<Seeker>> active = new HashMap<>();
         long[] hashes = {};
-        for (int index = 0; index < segments() && !(ahead.isEmpty() && active.isEmpty()); index++) {
+        long work = 0;
+        for (int index = Math.max(0, indexOf(fromPosition));
+                index < segments() && !(ahead.isEmpty() && active.isEmpty());
+                index++) {
             SegmentInfo info = info(index);
+            if (work >= maxWork) {
+                return info.firstPosition();
+            }
             boolean changed = false;
             while (!ahead.isEmpty() && ahead.element().fromMs() <= info.lastStampMs()) {
                 Seeker seeker = ahead.remove();
@@ -118,9 +140,12 @@ final class SegmentHistory implements IdHistory {
                 hashes = hashesOf(active.keySet());
             }
             if (hashes.length > 0 && info.attempts() > 0) {
-                offer(index, locator(index).matches(hashes, clicksOnly), active);
+                List<Match> matches = locator(index).matches(hashes, clicksOnly);
+                offer(index, matches, active);
+                work += (long) ROWS_A_LOOKUP * hashes.length + matches.size();
             }
         }
+        return SWEPT;
     }
 
     /** Takes the seekers that are done out of their lists. */

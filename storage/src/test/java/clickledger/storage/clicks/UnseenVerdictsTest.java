@@ -86,7 +86,9 @@ class UnseenVerdictsTest {
                 changing(IdIndex.Lookup.class, lookup, (method, found) -> method.equals("clickOf") ? null : found);
             case IdHistory _ ->
                 Proxy.newProxyInstance(
-                        IdHistory.class.getClassLoader(), new Class<?>[] {IdHistory.class}, (_, _, _) -> null);
+                        IdHistory.class.getClassLoader(),
+                        new Class<?>[] {IdHistory.class},
+                        (_, read, _) -> read.getName().equals("sweepStep") ? (Object) IdHistory.SWEPT : null);
             case null, default -> result;
         };
     }

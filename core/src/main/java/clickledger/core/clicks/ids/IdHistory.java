@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a shard had stored at one moment, as far back as is kept. It reads files, so use it off the loop. */
 public interface IdHistory {
+    /** What {@link #sweepStep} gives once the seekers have had all that they want. */
+    long SWEPT = Long.MAX_VALUE;
+
     /** An id and an event time name at most one click. */
     record ClickKey(String clickId, long eventTimeMs) {}
 
@@ -27,6 +30,13 @@ public interface IdHistory {
 
     /** Gives each seeker its attempts, invalid ones too, or only its clicks. The seekers share each segment's reads. */
     void sweep(List<? extends Seeker> seekers, boolean clicksOnly);
+
+    /**
+     * A part of a {@link #sweep}: a moment's work, or one segment's if that is more. The rest may be done on a later history.
+     *
+     * @param fromPosition 0 at first, and then what the step before gave
+     */
+    long sweepStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition);
 
     /** The click that a duplicate repeats, unless that is no longer kept. It goes back a segment at a time. */
     @Nullable

@@ -3,6 +3,7 @@ package clickledger.core.clicks.verdicts;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 import static clickledger.core.model.ClickRules.MAX_AGE_MS;
 import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import clickledger.core.clicks.ids.Decision;
@@ -11,11 +12,18 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Searches a shard's history for the clicks that event times name. It reads files, so use it off the loop. */
+/**
+ * One search of a shard's history for the clicks that event times name, in steps. It reads files, so use it off the loop, and on
+ * one thread at a time.
+ */
 public final class NearClicks {
     /**
      * What is sought.
@@ -28,21 +36,50 @@ public final class NearClicks {
         /** Whether the search can end with this click. Its answer is to hold until {@code untilMs}. */
         public boolean isSettledBy(ClickSpan span, long untilMs) {
             return span.click().eventTimeMs() >= oldestMs
-                    && (advertiserId == null || advertiserId == span.click().advertiserId())
+                    && isOwner(span)
                     && span.isSurelyNearest(eventTimeMs, untilMs);
+        }
+
+        private boolean isOwner(ClickSpan span) {
+            return advertiserId == null || advertiserId == span.click().advertiserId();
+        }
+    }
+
+    /** The sweeps, in order. Each gets the targets that are still open. An id may have millions of attempts, and only the last reads them. */
+    private enum Pass {
+        /** Nearly every time is a click's own or close to it, which the clicks of one day show. */
+        CLICKS_OF_THE_DAY(0, true),
+
+        /** Ends the search for an unknown id. The click of this attempt is the only one that may be stamped before the range. */
+        FIRST_ATTEMPT(HORIZON_MS, false),
+
+        /** Ends the search if all clicks are other advertisers'. */
+        CLICKS(HORIZON_MS, true),
+
+        ATTEMPTS(HORIZON_MS, false);
+
+        final long radiusMs;
+        final boolean clicksOnly;
+
+        Pass(long radiusMs, boolean clicksOnly) {
+            this.radiusMs = radiusMs;
+            this.clicksOnly = clicksOnly;
         }
     }
 
     /** Seeks for all the targets of one id, in memory that follows its clicks and not its attempts. */
     private final class IdSeeker implements IdHistory.Seeker {
         private final List<Target> targets;
+        private final Pass pass;
         private final long fromMs;
         private final long toMs;
         private final List<ClickSpan> spans = new ArrayList<>();
         private boolean hasAttempt;
 
-        IdSeeker(List<Target> targets, long radiusMs) {
+        IdSeeker(List<Target> targets, Pass pass) {
             this.targets = targets;
+            this.pass = pass;
+            long radiusMs = pass.radiusMs;
             fromMs = targets.stream().mapToLong(Target::eventTimeMs).min().orElseThrow() - radiusMs - MAX_AHEAD_MS;
             toMs = targets.stream()
                     .mapToLong(target -> Math.min(target.eventTimeMs + radiusMs + MAX_AGE_MS, target.lastStampMs))
@@ -70,8 +107,9 @@ public final class NearClicks {
             if (stored.decision() == Decision.INVALID) {
                 return;
             }
-            StoredAttempt click =
-                    stored.decision() == Decision.CLICK ? stored : hasAttempt ? null : history.clickOf(stored);
+            StoredAttempt click = stored.decision() == Decision.CLICK
+                    ? stored
+                    : hasAttempt ? null : requireNonNull(history).clickOf(stored);
             hasAttempt = true;
             if (click != null) {
                 spans.add(new ClickSpan(Charge.of(click.attempt()), click.stampMs()));
@@ -83,52 +121,121 @@ public final class NearClicks {
 
         @Override
         public boolean isDone() {
-            return targets.stream().allMatch(this::isSettled);
+            return pass == Pass.FIRST_ATTEMPT ? hasAttempt : targets.stream().allMatch(this::isSettled);
         }
 
         boolean isSettled(Target target) {
             return spans.stream().anyMatch(span -> target.isSettledBy(span, untilMs));
         }
 
+        /** The pass that the target needs after this one, if any. */
+        @Nullable
+        Pass nextPass(Target target) {
+            return switch (pass) {
+                case CLICKS_OF_THE_DAY -> isSettled(target) ? null : Pass.FIRST_ATTEMPT;
+                // They stay together, since a narrower range would have another first attempt.
+                case FIRST_ATTEMPT ->
+                    targets.stream().anyMatch(this::ownsOne) ? Pass.ATTEMPTS : hasAttempt ? Pass.CLICKS : null;
+                case CLICKS -> ownsOne(target) ? Pass.ATTEMPTS : null;
+                case ATTEMPTS -> null;
+            };
+        }
+
+        private boolean ownsOne(Target target) {
+            return spans.stream().anyMatch(target::isOwner);
+        }
+
         List<Candidate> candidates(Target target) {
             return spans.stream()
+                    .filter(target::isOwner)
                     .map(span -> new Candidate(span.click(), span.distanceMs(target.eventTimeMs)))
                     .filter(candidate -> candidate.distanceMs() <= HORIZON_MS)
                     .toList();
         }
     }
 
-    private final IdHistory history;
     private final long untilMs;
+    private final long endPosition;
+    private final NavigableMap<Pass, List<Target>> open = new TreeMap<>();
 
-    /** A search may end early if no attempt stamped up to {@code untilMs} can change which click is nearest. */
-    public NearClicks(IdHistory history, long untilMs) {
-        this.history = history;
+    // The pass that is under way.
+    private final List<IdSeeker> seekers = new ArrayList<>();
+    private long position;
+
+    /** Only during a step, since it keeps segments in memory. */
+    private @Nullable IdHistory history;
+
+    /**
+     * @param untilMs a search may end early if no attempt stamped up to then can change which click is nearest
+     * @param endPosition rows from here on need not be read
+     */
+    public NearClicks(Collection<Target> targets, long untilMs, long endPosition) {
         this.untilMs = untilMs;
+        this.endPosition = endPosition;
+        open.put(Pass.CLICKS_OF_THE_DAY, new ArrayList<>(new LinkedHashSet<>(targets)));
     }
 
-    /** Each target's clicks within the horizon, as far as they may be the nearest. */
-    public Map<Target, List<Candidate>> find(Collection<Target> targets) {
+    /** All {@link #step steps} at once. */
+    public static Map<Target, List<Candidate>> find(IdHistory history, Collection<Target> targets, long untilMs) {
         Map<Target, List<Candidate>> found = new HashMap<>();
-        // Nearly every time is a click's own or close to it, which the clicks of one day show.
-        for (IdSeeker seeker : sweep(targets, 0, true)) {
-            seeker.targets.stream()
-                    .filter(seeker::isSettled)
-                    .forEach(target -> found.put(target, seeker.candidates(target)));
-        }
-        List<Target> rest =
-                targets.stream().filter(target -> !found.containsKey(target)).toList();
-        for (IdSeeker seeker : sweep(rest, HORIZON_MS, false)) {
-            seeker.targets.forEach(target -> found.put(target, seeker.candidates(target)));
+        for (NearClicks search = new NearClicks(targets, untilMs, IdHistory.SWEPT); !search.isDone(); ) {
+            found.putAll(search.step(history));
         }
         return found;
     }
 
-    private List<IdSeeker> sweep(Collection<Target> targets, long radiusMs, boolean clicksOnly) {
-        List<IdSeeker> seekers = targets.stream().distinct().collect(groupingBy(Target::clickId)).values().stream()
-                .map(ofId -> new IdSeeker(ofId, radiusMs))
-                .toList();
-        history.sweep(seekers, clicksOnly);
-        return seekers;
+    public boolean isDone() {
+        return seekers.isEmpty() && open.isEmpty();
+    }
+
+    /** Gives up the search for all other ids. */
+    public void keepOnly(Set<String> clickIds) {
+        seekers.removeIf(seeker -> !clickIds.contains(seeker.clickId()));
+        open.values().forEach(targets -> targets.removeIf(target -> !clickIds.contains(target.clickId)));
+    }
+
+    /** For each target whose search has ended in this step, its advertiser's clicks within the horizon, as far as they may be the nearest. */
+    public Map<Target, List<Candidate>> step(IdHistory current) {
+        Map<Target, List<Candidate>> found = new HashMap<>();
+        history = current;
+        while (!isDone()) {
+            if (seekers.isEmpty()) {
+                beginPass();
+            } else if (sweep(current)) {
+                endPass(found);
+            } else {
+                break;
+            }
+        }
+        history = null;
+        return found;
+    }
+
+    private void beginPass() {
+        Map.Entry<Pass, List<Target>> next = open.pollFirstEntry();
+        next.getValue().stream()
+                .collect(groupingBy(Target::clickId))
+                .forEach((_, ofId) -> seekers.add(new IdSeeker(ofId, next.getKey())));
+        position = 0;
+    }
+
+    /** Whether the pass is over. */
+    private boolean sweep(IdHistory current) {
+        position = current.sweepStep(seekers, seekers.getFirst().pass.clicksOnly, position);
+        return position >= endPosition;
+    }
+
+    private void endPass(Map<Target, List<Candidate>> found) {
+        for (IdSeeker seeker : seekers) {
+            for (Target target : seeker.targets) {
+                Pass next = seeker.nextPass(target);
+                if (next == null) {
+                    found.put(target, seeker.candidates(target));
+                } else {
+                    open.computeIfAbsent(next, _ -> new ArrayList<>()).add(target);
+                }
+            }
+        }
+        seekers.clear();
     }
 }

@@ -1,0 +1,40 @@
+package clickledger.cluster.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorkersTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final int MORE_THAN_THREADS = 24 + Runtime.getRuntime().availableProcessors();
+
+    @Test
+    void aReplicasOwnWorkWaitsBehindNothingThatUsersAskForAndNoReadBehindSearches() {
+        CompletableFuture<String> end = new CompletableFuture<>();
+        try (Workers workers = Workers.create()) {
+            ThreadLoop loop = new ThreadLoop("click-0", workers, _ -> {}, _ -> {});
+            List<CompletableFuture<String>> searches = IntStream.range(0, MORE_THAN_THREADS)
+                    .mapToObj(_ -> loop.search(end::join))
+                    .toList();
+            assertThat(loop.query(() -> "read")).succeedsWithin(PATIENCE);
+
+            List<CompletableFuture<String>> reads = IntStream.range(0, MORE_THAN_THREADS)
+                    .mapToObj(_ -> loop.query(end::join))
+                    .toList();
+            IntStream.range(0, MORE_THAN_THREADS)
+                    .forEach(_ -> workers.decoders().execute(end::join));
+            assertThat(loop.background(() -> "published")).succeedsWithin(PATIENCE);
+
+            end.complete("done");
+            assertThat(searches.getLast()).succeedsWithin(PATIENCE);
+            assertThat(reads.getLast()).succeedsWithin(PATIENCE);
+            assertThat(loop.finish(() -> {})).succeedsWithin(PATIENCE);
+        } finally {
+            end.complete("failed");
+        }
+    }
+}
