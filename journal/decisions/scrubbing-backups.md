@@ -36,6 +36,12 @@ A cluster that was restored without a file could never be backed up again, becau
 backup now also goes on without a sealed period's file, names it, and exits with 1. It does so only if every voter says that it lacks the file while its
 checkpoint still needs it: replicas also lack a file that they have just merged away.
 
+## What is left
+
+One node was restored six times, each without one file of a sealed day: an archive file, a locator, a run of histories, a ledger run, a statement and a manifest. Each cluster took clicks,
+and five sealed the next day. The one without the manifest of four days before did not, since the recount reads it. A cluster that loses that file on all replicas waits likewise.
+Nothing makes a manifest again from its day's files.
+
 ## Tests
 
 `AgedBackupTest.eachBackupReadsAShareOfTheOldFilesUntilAllRotIsGone` and the two after it. `BackupAndRestoreTest.theNextBackupMendsRotAndARestoreGoesOnWithoutASealedDaysFile`
