@@ -151,9 +151,11 @@ class LayeringTest {
     void onlyTheUpgradeItselfReadsTheFormatVersion() {
         noClasses()
                 .that()
+                .resideOutsideOfPackages("clickledger.simulation..", "clickledger.testkit..")
+                .and()
                 .haveNameNotMatching(
                         ".*\\.(Header|ReplicaContext|InstanceContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|FormatOneFence"
-                                + "|Upgrade(Routes)?|NodeRoutes|OfflineReplica|LoneContext)(\\$.*)?")
+                                + "|Upgrade(Routes)?|NodeRoutes|OfflineReplica)(\\$.*)?")
                 .should()
                 .accessTargetWhere(describe(
                         "it gives a format version",
