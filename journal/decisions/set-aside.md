@@ -43,3 +43,4 @@ Revocations and rules' voids are no longer made again. The runbook has the opera
 - "It will be much shorter." The change deleted 1,711 lines of the product and added 1,967, which include the command, its routes and its alert.
 - "Archive files are named by their content, so those of the losing history can stay where they are." A replica deletes the rivals of a listed segment when it opens. 25 of 60 schedules failed. They are now copied first.
 - "One equal mark shows equal histories." With a manual clock that stands still, 1 of 100 schedules lost a click behind an entry that ended alike by chance. Now four entries in a row must agree, and verdict ids are compared too.
+- "Rows that are too old to compare should count as lost." About 1 in 500 ordinary schedules leaps 62 days while a retired log waits, and raised a false alarm. Such rows can change no bill, so they now count as undecided.

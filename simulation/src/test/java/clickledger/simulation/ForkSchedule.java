@@ -4,10 +4,13 @@ import static clickledger.simulation.world.Invariant.CONFIRMED_IS_KEPT;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
@@ -26,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -103,7 +107,7 @@ final class ForkSchedule {
                 await("a write is confirmed", writers::allAnswered);
                 awaitReady(List.of(forgetful));
             }
-            forgetful.promises().hasOutrunTheMarksOf(ShardId.click(0));
+            forgetful.promises().mayHaveOutrunTheMarks();
         });
         return Arrays.equals(first, forgetful.dataDisk().peek(birth));
     }
@@ -178,6 +182,44 @@ final class ForkSchedule {
         assertThat(witness.dataDisk().paths(".*/log\\.aside/.*")).containsAll(files);
         witness.dataDisk().mendSectors();
         audit();
+    }
+
+    /** The same, but the witness can't read its checkpoint. Says whether it had archive files of the lost history. */
+    boolean damageTheWitnessesCheckpoint() {
+        Set<String> ownFiles = new HashSet<>();
+        String checkpoint = ShardId.click(0) + "/checkpoint";
+        fork(
+                () -> {
+                    witness.crash();
+                    if (witness.dataDisk().exists(checkpoint)) {
+                        ownFiles.addAll(listedArchiveFiles(witness));
+                        witness.expectDamage();
+                        witness.dataDisk().makeUnreadable(checkpoint);
+                    }
+                },
+                true);
+        awaitReturn();
+        ownFiles.removeIf(name -> behind.dataDisk().exists("click-0/files/" + name));
+        if (operator.list().stream().allMatch(item -> item.rows() != null)) {
+            audit();
+            return false;
+        }
+        assertThat(ownFiles)
+                .allMatch(name ->
+                        !witness.dataDisk().paths(".*/log\\.aside/.*/" + name).isEmpty());
+        return !ownFiles.isEmpty();
+    }
+
+    private static List<String> listedArchiveFiles(Node node) {
+        try {
+            return StoredCheckpoint.read(node.dataDisk(), ShardId.click(0)).stream()
+                    .flatMap(stored -> stored.files().stream())
+                    .map(FileRef::name)
+                    .filter(name -> name.endsWith(FileStore.ARCHIVE_SUFFIX))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The same, with a witness that has a fault. It loses its marks too, or they would end a second log of three. */

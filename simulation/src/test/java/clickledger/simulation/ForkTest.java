@@ -40,6 +40,13 @@ class ForkTest {
     }
 
     @Test
+    void archiveFilesThatADamagedCheckpointListedAreSetAside() {
+        LongAdder withFiles = new LongAdder();
+        run(Math.ceilDiv(SCHEDULES, 2), schedule -> withFiles.add(schedule.damageTheWitnessesCheckpoint() ? 1 : 0));
+        assertThat(withFiles.sum()).as("schedules that had archived lost rows").isPositive();
+    }
+
+    @Test
     void whatStaysUnreadableIsSetAsideUntilItCanBeRead() {
         run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::loseSectorsForAWhile);
     }

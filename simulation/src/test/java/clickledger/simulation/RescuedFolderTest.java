@@ -73,6 +73,19 @@ class RescuedFolderTest {
     }
 
     @Test
+    void suchAnEntryGoesAfterTwoDays() throws IOException {
+        leaveClick("a", false);
+        start();
+
+        world.skipWallClocks(47 * 3_600_000L);
+        scheduler.runFor(2000);
+        assertThat(node.dataDisk().paths(".*/rescued/.*")).hasSize(1);
+        world.skipWallClocks(3_600_000L);
+        scheduler.runFor(2000);
+        assertThat(node.dataDisk().paths(".*/rescued/.*")).isEmpty();
+    }
+
+    @Test
     void aRulesVoidIsLeftOutAndKept() throws IOException {
         leaveClick("a", true);
         leaveVoid("a", "rule:1");

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Confirmed clicks that only one node still holds. */
 @Tag("faults")
@@ -74,6 +75,37 @@ class LostMachinesTest {
 
             assertThat(Files.readString(witness.logFile())).containsPattern("click-0 has .* later entries in its log");
             assertThat(holdsTheLostClicks(witness.dataDir())).isTrue();
+        }
+    }
+
+    @Test
+    void clicksThatAreTooOldToBillStayUntilTheyAreDiscarded() throws IOException {
+        try (ManualCluster cluster = start()) {
+            goOnWithoutTheWitness(cluster, 1);
+            cluster.setClock(NOON.plus(Duration.ofHours(25)));
+            cluster.local().node(2).start(Launch.PLAIN);
+            Path directory = cluster.local().directory();
+            eventually().until(() -> Command.run(directory, "status").out().contains("node 2 has set aside rows"));
+
+            Command resend = Command.run(directory, "set-aside", "resend");
+            assertThat(resend.exitCode()).isOne();
+            assertThat(resend.out()).contains("300 attempts were over 24 h old");
+            assertThat(Command.run(directory, "set-aside", "discard", "2", "7").err())
+                    .contains("node 2 lists nothing with the id 7");
+            JsonNode listed =
+                    Command.run(directory, "set-aside", "list", "--json").lastLineAsJson();
+            for (JsonNode item : listed.at("/nodes/1/report/items")) {
+                Command.run(
+                                directory,
+                                "set-aside",
+                                "discard",
+                                "2",
+                                item.get("id").asString())
+                        .succeeded();
+                assertThat(Path.of(item.get("folder").asString())).doesNotExist();
+            }
+            assertThat(Command.run(directory, "set-aside", "list").succeeded().out())
+                    .contains("nothing is set aside");
         }
     }
 

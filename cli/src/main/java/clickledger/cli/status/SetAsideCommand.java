@@ -18,6 +18,7 @@ public final class SetAsideCommand {
     private static final String PATH = "/v1/set-aside";
     private static final String ROW = "%-5s %-14s %-9s %-12s %s";
     private static final Duration POLL = Duration.ofMillis(250);
+    private static final int MAX_POLLS_FOR_COMPARISONS = 120;
 
     @Command(name = "list", description = "Show what each node has set aside. Exits with 1 if a node doesn't answer.")
     int list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
@@ -31,21 +32,16 @@ public final class SetAsideCommand {
     @Command(name = "resend", description = "Store those rows again. Exits with 1 if anything is left.")
     int resend(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException, InterruptedException {
         try (ClickLedgerClient client = cluster.client().open()) {
+            var _ = awaitQuiet(client);
             JsonNode begun = client.postRepeatable(PATH + "/resend", Map.of());
-            JsonNode view = begun;
-            while (reports(view).anyMatch(report -> report.get("resending").booleanValue())) {
-                Thread.sleep(POLL);
-                view = client.get(PATH);
-            }
+            JsonNode view = awaitQuiet(client);
             output.report(view, ended -> {
                 output.line(
                         "stored %d attempts and verdicts again; %d were known, %d too old to bill, %d left out",
                         sum(ended, "stored"), sum(ended, "known"), sum(ended, "too_old"), sum(ended, "left_out"));
                 print(ended, output);
             });
-            boolean allChecked =
-                    reports(view).allMatch(report -> report.get("unchecked").intValue() == 0);
-            return allAnswered(begun) && allAnswered(view) && allChecked && isEmpty(view) ? 0 : 1;
+            return allAnswered(begun) && allAnswered(view) && allChecked(view) && isEmpty(view) ? 0 : 1;
         }
     }
 
@@ -71,6 +67,22 @@ public final class SetAsideCommand {
                     client.postRepeatable(PATH + "/discard", Map.of("node", node, "id", id)),
                     view -> print(view, output));
         }
+    }
+
+    /** Waits for every resend to end, and for a while for nodes that are comparing what they have dropped. */
+    private static JsonNode awaitQuiet(ClickLedgerClient client) throws InterruptedException {
+        for (int polls = 0; ; Thread.sleep(POLL)) {
+            JsonNode view = client.get(PATH);
+            boolean isResending =
+                    reports(view).anyMatch(report -> report.get("resending").booleanValue());
+            if (!isResending && (allChecked(view) || ++polls > MAX_POLLS_FOR_COMPARISONS)) {
+                return view;
+            }
+        }
+    }
+
+    private static boolean allChecked(JsonNode view) {
+        return reports(view).allMatch(report -> report.get("unchecked").intValue() == 0);
     }
 
     private static void print(JsonNode view, Output output) {

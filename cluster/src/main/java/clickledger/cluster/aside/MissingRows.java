@@ -110,7 +110,11 @@ final class MissingRows {
             return CompletableFuture.completedFuture(null);
         }
         return span.findIn(leader).thenAccept(presence -> {
-            if (presence == Presence.SAME_ROWS || (presence == Presence.FORGOTTEN && !alike.isEmpty())) {
+            if (presence == Presence.FORGOTTEN && alike.isEmpty()) {
+                // That shows no loss, and such rows are too old to change a bill.
+                spans.addFirst(new Missing(missing.source(), missing.rows(), false));
+            }
+            if (presence == Presence.SAME_ROWS || presence == Presence.FORGOTTEN) {
                 hasFoundAll = true;
                 return;
             }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>One whose rows the shard has is deleted.
- *   <li>One with committed rows that the shard lacks is set aside, and so is one that can't be read. From there only an
- *       operator's resend or discard deletes it.
+ *   <li>One with committed rows that the shard lacks is set aside, and so is one that can't be read. It stays until the shard has its
+ *       rows, or an operator discards it.
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
  *       if the node learns of lost history. Otherwise it stays for a while, in case an operator knows better.
  * </ul>
@@ -182,15 +182,13 @@ final class ShardQuarantine {
     }
 
     private CompletableFuture<Done> decide(Case each, MissingRows missing) {
-        if (each.drop.isSetAside()) {
-            return Steps.done();
+        if (missing.rows() == 0
+                && missing.unread() == null
+                && !missing.history().hasDamage()) {
+            return delete(each);
         }
-        if (!missing.hasCommittedRows()) {
-            return missing.rows() == 0
-                            && missing.unread() == null
-                            && !missing.history().hasDamage()
-                    ? delete(each)
-                    : Steps.done();
+        if (each.drop.isSetAside() || !missing.hasCommittedRows()) {
+            return Steps.done();
         }
         replicas.historyWasLost(
                 shard,

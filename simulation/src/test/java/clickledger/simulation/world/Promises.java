@@ -5,6 +5,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.IdentityFiles;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.PhysicalLog;
 import clickledger.cluster.log.RecoveredLog;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.replica.Request;
@@ -96,9 +97,12 @@ public final class Promises {
         outdated.values().forEach(witnesses -> witnesses.remove(witness.id()));
     }
 
-    /** That log has started so often that it takes the marks of its lost run on trust. */
-    public void hasOutrunTheMarksOf(ShardId shard) {
-        outdated.keySet().removeIf(log -> log.shard().equals(shard));
+    /** A log that has started so often that it lists only its later runs takes the marks of its lost run on trust. */
+    public void mayHaveOutrunTheMarks() {
+        outdated.keySet()
+                .removeIf(log -> member(log.shard())
+                        .filter(member -> ((PhysicalLog) member.disk()).runs().forgottenCount() > 0)
+                        .isPresent());
     }
 
     /** Whether it has yet to find out that it was put back. */
