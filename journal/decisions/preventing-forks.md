@@ -38,6 +38,9 @@ Random seeds missed seven of the model's counter-examples, so `DoubtTest` plays 
 
 The model leaves out pre-votes, timers, checkpoints, peers' marks, founding and 0.3.0. The simulation has all but the last. Neither covers an image with memory, or one from a lone replica's days.
 
+Half of the simulation's consensus schedules now put machines back while those that know better are cut off. With every disk trusted, 17 of 300 fork.
+Real clusters of three and five nodes were moved from 0.3.0 one node at a time, and one node back. Each then lost all processes and boot marks while mixed, resumed, and billed exactly.
+
 ## Choices in building it
 
 - **One question serves rules 2 and 3.** The first pass changes nothing, so it goes out at once, and a leader answers it with a confirmed floor. A witness that hears a leader calls the survey off, as it would refuse a pre-vote. So an ordinary reboot deposes nobody.
