@@ -22,11 +22,11 @@ Finding a row's own voids may now miss some, since a miss is loud. It takes the 
 | Check each row at once | A later row may withdraw what is left, and a void that arrives meanwhile is missed. |
 
 **Costs.** Each row takes two reads, where most took one. A file that overlaps another now needs `--leave-others`. The stem no longer depends on the token, so a
-rotated token doubles nothing, but two people who use one path share their voids. A row that retracts must name its void.
+rotated token doubles nothing, but two people who use one path [share their voids](a-file-looks-up-its-voids.md#two-people-one-path). A row that retracts must name its void.
 
 **A wrong guess.** 50,000 rows took 2.6 s to void and 210 s to retract, in one run on one node with four cores of a busy machine. I blamed the verdicts' texts, which a listing
 fetches from their segments, and built a second read that fetched none. That run took 215 s, and a single read 3.0 ms for 3.5, so it was taken out again. The reads
-hardly overlap; a shard runs two at a time for one token. A read of many ids at once is the likely cure, and is not built.
+hardly overlap; a shard runs two at a time for one token. [A read of many ids at once](a-file-looks-up-its-voids.md) was the cure.
 
 **What the cluster can't tell.** It lists an id's first 200 verdicts, for 62 days. The counts go on past that, so the command fails on a void that it can't name. An id with no
 verdict for 62 days is forgotten whole, and its row then fails for want of a void.

@@ -95,8 +95,10 @@ class OldVoidFilesTest {
     }
 
     @Test
-    void anotherTokensVoidFromThePathIsTheSame() throws IOException {
-        send("shared", day(0), "--retract").succeeded();
+    void aVoidThatAnotherTokenSentTooIsWithdrawnOnlyOnRequest() throws IOException {
+        assertThat(send("shared", day(0), "--retract").exitCode()).isOne();
+        assertThat(clicksOf(2)).isZero();
+        send("shared", day(0), "--retract", "--all").succeeded();
         assertThat(clicksOf(2)).isOne();
     }
 

@@ -29,6 +29,8 @@ class VoidFilesTest {
     private static final String RETRIED = "2027-01-05T13:00:00Z";
     private static final String SECOND = "2027-01-06T18:00:00Z";
     private static final String NOW = "2027-01-07T15:00:00Z";
+    private static final List<String> MANY =
+            IntStream.range(0, 1000).mapToObj(n -> "many-" + n).toList();
 
     @TempDir
     static Path folder;
@@ -68,6 +70,8 @@ class VoidFilesTest {
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 17, "rotated");
         storeAt(NOW, 18, "handed-over");
+        storeAt(NOW, 50, "of-both", "of-one");
+        storeAt(NOW, 52, MANY.toArray(String[]::new));
         storeAt(NOW, 20, "second-look");
         storeAt(NOW, 21, "=odd,id", "plain");
         storeAt(NOW, 22, "copied");
@@ -227,7 +231,7 @@ class VoidFilesTest {
         run("void", file("a/suspects.csv", "click_id", "a", "both")).succeeded();
         String other = file("b/suspects.csv", "click_id", "both", "b");
         Command early = run("void", "--retract", other);
-        assertThat(early.err()).contains("no void that a sender gave");
+        assertThat(early.err()).contains("no void that your token gave");
         assertThat(early.exitCode()).isOne();
 
         run("void", other).succeeded();
@@ -245,7 +249,9 @@ class VoidFilesTest {
         run("void", file, successor).succeeded();
         assertThat(clicksOf(17)).isZero();
 
-        Command retracted = run("void", "--retract", file, successor);
+        Command refused = run("void", "--retract", file, successor);
+        assertThat(refused.exitCode()).isOne();
+        Command retracted = run("void", "--retract", advisedStem(refused), file, successor);
 
         assertThat(clicksOf(17))
                 .as("the clicks that are billed after the retraction")
@@ -254,15 +260,66 @@ class VoidFilesTest {
     }
 
     @Test
-    void whatRelease030GaveFromThePathIsWithdrawn() throws IOException {
-        String file = file("handed-over.csv", "click_id", "handed-over");
+    void ofTwoPeopleWhoSendFromOnePathNeitherUndoesTheOthersVoid() throws IOException {
+        String first = newToken("day-shift");
+        run("void", file("scratch.csv", "click_id", "of-both"), first).succeeded();
+        String file = file("scratch.csv", "click_id", "of-both", "of-one");
+        run("void", file, newToken("night-shift")).succeeded();
+
+        Command refused = run("void", "--retract", "--leave-others", file, first);
+
+        assertThat(clicksOf(50)).isZero();
+        assertThat(refused.exitCode()).isOne();
+        assertThat(refused.err())
+                .contains(
+                        ":2: its void stays, since it was sent by day-shift and by night-shift",
+                        ":3: no void that your token");
+        run("void", "--retract", advisedStem(refused), file, first).succeeded();
+        assertThat(clicksOf(50)).isEqualTo(2);
+    }
+
+    private static String advisedStem(Command refused) {
+        return refused.err().replaceFirst("(?s).*add --verdict-id (\\S+).*", "--verdict-id=$1");
+    }
+
+    @Test
+    void aFileThatRelease030SentIsWithdrawnAndVoidsNothingAnew() throws IOException {
+        String file = file("handed-over.csv", "click_id,event_time", "handed-over," + NOW, "still-to-come,");
+        String token = newToken("first");
         String hash = Sha256.hex(List.of(("first\n" + file).getBytes(UTF_8))).substring(0, 12);
-        run("void", "--verdict-id=handed-over.csv-" + hash, file, newToken("first"))
-                .succeeded();
+        run("void", "--verdict-id=handed-over.csv-" + hash, file, token);
+        assertThat(run("void", file, token).out()).contains("0 accepted, 1 duplicate");
 
-        run("void", "--retract", file).succeeded();
+        run("void", "--retract", file, token).succeeded();
+        Command again = run("void", file, token);
+        storeAt(NOW, 18, "still-to-come");
 
-        assertThat(clicksOf(18)).isOne();
+        assertThat(clicksOf(18)).isEqualTo(2);
+        assertThat(again.err()).contains("was retracted", "2 of 2 rows are bad");
+    }
+
+    @Test
+    void manyRowsAreRetractedThoughSomeAreBadAndSomeFillTheirAnswer() throws IOException {
+        List<String> crowded = MANY.subList(0, 200);
+        for (int repeat = 0; repeat < 20; repeat++) {
+            cluster.store(
+                    "/v1/verdicts",
+                    crowded.stream().map(id -> verdict("v", id, "void")).toList());
+        }
+        JsonNode part = cluster.node(1)
+                .post("/v1/verdicts/lookup", Map.of("click_ids", crowded))
+                .json();
+        assertThat(part.get("unread").size())
+                .isPositive()
+                .isEqualTo(200 - part.get("lists").size());
+        assertThat(rows(part.get("lists"), "standing_voids", "waiting_voids")).containsOnly("1 0");
+        String file = file("many.csv", "click_id", String.join("\n", MANY), "x".repeat(129));
+
+        assertThat(run("void", file).out()).contains("1,000 accepted, 0 duplicate, 1 bad");
+        assertThat(clicksOf(52)).isZero();
+        assertThat(run("void", "--retract", file).err())
+                .contains("1,000 accepted, 0 duplicate, 1 bad", "200 voids still stand");
+        assertThat(clicksOf(52)).isEqualTo(800);
     }
 
     @Test

@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.cli.api.Output;
-import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
+import clickledger.core.replica.Refusal;
 import clickledger.server.http.Csv;
 import clickledger.server.http.CsvGuard;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +52,10 @@ final class LeftVoids implements Closeable {
 
     record Report(@JsonUnwrapped Upload.Summary summary, List<Left> leftVoids, long unlistedVoids) {}
 
-    private static final int ROWS_A_PROGRESS_LINE = 2_000;
+    private static final int ROWS_AT_ONCE = 10_000;
 
     private final boolean accepted;
+    private final VoidListings listings;
 
     /** The click ids to check, one a line. A file may have millions. */
     private final FileChannel spool;
@@ -67,7 +69,8 @@ final class LeftVoids implements Closeable {
     private boolean isUntold;
 
     /** @param accepted whether senders' voids may be left */
-    LeftVoids(boolean accepted) throws IOException {
+    LeftVoids(boolean accepted, VoidListings listings) throws IOException {
+        this.listings = listings;
         this.accepted = accepted;
         spool = FileChannel.open(Files.createTempFile("clickledger-retracted", null), READ, WRITE, DELETE_ON_CLOSE);
         clickIds = Channels.newWriter(spool, UTF_8);
@@ -86,10 +89,12 @@ final class LeftVoids implements Closeable {
     void report(ClickLedgerClient client, Upload.Summary summary, Output output) throws IOException {
         try {
             listAgain(client, output);
-        } catch (ApiException failure) {
+        } catch (CompletionException failure) {
             summary.print(output);
             throw new IOException(
-                    "can't tell whether a void is left, so send it again: " + failure.getMessage(), failure);
+                    "can't tell whether a void is left, so send it again: "
+                            + Refusal.unwrap(failure).getMessage(),
+                    failure);
         }
         boolean fails = !accepted && !left.isEmpty();
         output.report(new Report(summary, left, unlisted), _ -> {
@@ -132,12 +137,13 @@ final class LeftVoids implements Closeable {
         clickIds.flush();
         new BufferedReader(Channels.newReader(spool.position(0), UTF_8))
                 .lines()
-                .gather(Gatherers.mapConcurrent(VerdictFiles.LOOK_UPS_AT_ONCE, id -> ListedVoids.read(client, id)))
-                .forEach(listed -> add(listed, output));
+                .map(id -> listings.read(client, id))
+                .gather(Gatherers.windowFixed(ROWS_AT_ONCE))
+                .forEach(reads -> reads.forEach(read -> add(read.join(), output)));
     }
 
     private void add(ListedVoids listed, Output output) {
-        if (++checked % ROWS_A_PROGRESS_LINE == 0) {
+        if (++checked % ROWS_AT_ONCE == 0) {
             output.progress("checked %,d rows for voids that are left", checked);
         }
         Long more = listed.unlisted();

@@ -1,9 +1,5 @@
 package clickledger.cli.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import clickledger.client.ClickLedgerClient;
-import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +13,11 @@ import tools.jackson.databind.JsonNode;
  * @param isFull whether later verdicts may be missing from the list, withdrawn voids too
  */
 record ListedVoids(
-        String clickId, List<Listed> voids, @Nullable Long unlisted, boolean isFull) {
+        String clickId,
+        List<Listed> voids,
+        List<Listed> withRepeats,
+        @Nullable Long unlisted,
+        boolean isFull) {
     private static final int MAX_LISTED = 200;
 
     /** {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found. */
@@ -48,31 +48,51 @@ record ListedVoids(
             return "withdrawn".equals(state);
         }
 
+        boolean hasEnded() {
+            return isWithdrawn() || "expired".equals(state);
+        }
+
         boolean isOfARule() {
             return author.startsWith("rule:");
         }
     }
 
-    /** It blocks. */
-    static ListedVoids read(ClickLedgerClient client, String clickId) {
-        JsonNode answer = client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8));
+    static ListedVoids of(JsonNode answer) {
         JsonNode verdicts = answer.required("verdicts");
-        List<Listed> voids = verdicts.valueStream()
-                .filter(verdict -> verdict.required("action").asString().equals("void"))
-                .filter(verdict -> List.of("accepted", "pending")
-                        .contains(verdict.required("status").asString()))
-                .map(Listed::of)
-                .toList();
+        List<Listed> voids = withStatus(verdicts, "accepted", "pending");
         Long unlisted = answer.hasNonNull("standing_voids")
                 ? answer.required("standing_voids").longValue()
                         + answer.required("waiting_voids").longValue()
                         - voids.stream().filter(Listed::standsOrWaits).count()
                 : null;
-        return new ListedVoids(clickId, voids, unlisted, verdicts.size() >= MAX_LISTED);
+        return new ListedVoids(
+                answer.required("click_id").asString(),
+                voids,
+                withStatus(verdicts, "accepted", "pending", "duplicate"),
+                unlisted,
+                verdicts.size() >= MAX_LISTED);
+    }
+
+    /** The tokens that have given this void, or repeated it. */
+    List<String> sendersOf(Listed given) {
+        return withRepeats.stream()
+                .filter(sent -> sent.verdictId().equals(given.verdictId()))
+                .map(Listed::author)
+                .distinct()
+                .toList();
     }
 
     boolean mayLackSome() {
         return isFull || (unlisted != null && unlisted > 0);
+    }
+
+    private static List<Listed> withStatus(JsonNode verdicts, String... statuses) {
+        return verdicts.valueStream()
+                .filter(verdict -> verdict.required("action").asString().equals("void"))
+                .filter(verdict ->
+                        List.of(statuses).contains(verdict.required("status").asString()))
+                .map(Listed::of)
+                .toList();
     }
 
     private static @Nullable Instant time(JsonNode verdict, String field) {

@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.cli.api.Output;
@@ -15,18 +16,33 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@code void --retract}. For each row it reads which voids the click id has, and retracts the row's by their exact verdict ids.
  * So a late try withdraws nothing new. It need not find every void that the file ever gave: {@link LeftVoids} reports the rest.
- *
- * @param withdrawsAll whether a row means every sender's void on its click id
  */
-record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Executor lookUps)
-        implements Upload.Kind<VerdictRow> {
+final class Retraction implements Upload.Kind<VerdictRow> {
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
+
+    private final VerdictFiles files;
+    private final boolean withdrawsAll;
+    private final LeftVoids left;
+    private final VoidListings listings;
+    private String sender = "";
+
+    /** @param withdrawsAll whether a row means every sender's void on its click id */
+    Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, VoidListings listings) {
+        this.files = files;
+        this.withdrawsAll = withdrawsAll;
+        this.left = left;
+        this.listings = listings;
+    }
+
+    @Override
+    public void start(ClickLedgerClient client, Output output) {
+        sender = VerdictFiles.senderOf(client);
+    }
 
     @Override
     public List<String> requiredColumns() {
@@ -47,7 +63,7 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
 
     @Override
     public CompletableFuture<Outcome> submit(ClickLedgerClient client, VerdictRow row) {
-        return completedFuture(row).thenComposeAsync(_ -> retractOrExplain(client, row), lookUps);
+        return listings.thenSend(client, row.verdict().clickId(), listed -> retract(client, row, listed));
     }
 
     @Override
@@ -55,69 +71,71 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
         left.report(client, summary, output);
     }
 
-    private CompletableFuture<Outcome> retractOrExplain(ClickLedgerClient client, VerdictRow row) {
-        try {
-            return retract(client, row);
-        } catch (ApiException failure) {
-            return switch (String.valueOf(failure.code())) {
-                case "unauthorized", "forbidden" -> throw failure;
-                case "invalid" ->
-                    completedFuture(new Outcome(Outcome.Status.REJECTED, "invalid", failure.getMessage()));
-                default ->
-                    completedFuture(new Outcome(
-                            Outcome.Status.RETRY, "unknown", "can't read its voids: " + failure.getMessage()));
-            };
-        }
-    }
-
-    private CompletableFuture<Outcome> retract(ClickLedgerClient client, VerdictRow row) {
+    private CompletableFuture<Outcome> retract(ClickLedgerClient client, VerdictRow row, ListedVoids listed) {
         Verdict own = row.verdict();
-        ListedVoids listed = ListedVoids.read(client, own.clickId());
         // A listing's duplicate may repeat anyone's click, and only release 0.2.0 gave it a void.
         boolean meansItsId = !row.isListedDuplicate();
         if (meansItsId) {
             left.checkLater(own.clickId());
         }
-        List<Listed> ofRow = voidsOfRow(client, row, listed.voids());
+        List<Listed> ofRow = voidsOfRow(client, row, listed);
         CompletableFuture<Outcome> outcome = completedFuture(meansItsId ? noVoid(row) : DUPLICATE);
         for (Listed given : listed.voids()) {
             if (ofRow.contains(given) || (withdrawsAll && meansItsId && !given.isOfARule())) {
-                outcome = outcome.thenCombine(withdraw(client, own, given), Retraction::weightier);
+                Outcome refusal = refusalIfShared(row, given, listed);
+                outcome = outcome.thenCombine(
+                        refusal == null ? withdraw(client, row, given) : completedFuture(refusal),
+                        Retraction::weightier);
             }
         }
         boolean stemSpellsARules = row.ids() != null && RuleVerdictIds.isOne(own.verdictId());
-        if (listed.mayLackSome() && !stemSpellsARules && ofRow.stream().noneMatch(given -> hasId(given, own))) {
-            outcome = outcome.thenCombine(withdrawUnlisted(client, own), Retraction::weightier);
+        if (listed.mayLackSome()
+                && !stemSpellsARules
+                && listed.voids().stream().noneMatch(given -> given.verdictId().equals(own.verdictId()))) {
+            outcome = outcome.thenCombine(withdrawUnlisted(client, row), Retraction::weightier);
         }
         return outcome;
     }
 
+    /** Two people who send from one path give one void. Either's retraction would undo the other's. */
+    private @Nullable Outcome refusalIfShared(VerdictRow row, Listed given, ListedVoids listed) {
+        List<String> senders = listed.sendersOf(given);
+        return withdrawsAll || !row.hasDefaultId() || given.hasEnded() || senders.size() == 1
+                ? null
+                : new Outcome(
+                        Outcome.Status.REJECTED,
+                        "conflict",
+                        "its void stays, since it was sent by " + String.join(" and by ", senders)
+                                + "; to withdraw it for all of them, add --verdict-id "
+                                + requireNonNull(row.ids()).stem());
+    }
+
     /** The void with the row's verdict id, and those that its file gave the same click while the row read otherwise. */
-    private static List<Listed> voidsOfRow(ClickLedgerClient client, VerdictRow row, List<Listed> voids) {
-        Verdict own = row.verdict();
+    private List<Listed> voidsOfRow(ClickLedgerClient client, VerdictRow row, ListedVoids listed) {
         VerdictIds ids = row.ids();
         if (ids == null) {
-            return voids.stream().filter(given -> hasId(given, own)).toList();
+            return listed.voids().stream().filter(row::names).toList();
         }
-        List<Listed> ofFile = voids.stream()
-                .filter(given -> !given.isOfARule() && (hasId(given, own) || ids.gave(given)))
+        List<Listed> ofFile = listed.voids().stream()
+                .filter(given -> !given.isOfARule() && (row.names(given) || ids.gave(given)))
+                .filter(given -> !row.hasDefaultId() || listed.sendersOf(given).contains(sender))
                 .toList();
-        Instant click = ofFile.stream().allMatch(given -> hasId(given, own)) ? null : clickOf(client, own, ofFile);
+        Instant click = ofFile.stream().allMatch(row::names) ? null : clickOf(client, row, ofFile);
         return ofFile.stream()
-                .filter(given -> hasId(given, own) || (click != null && click.equals(given.clickEventTime())))
+                .filter(given -> row.names(given) || (click != null && click.equals(given.clickEventTime())))
                 .toList();
     }
 
     /** A row whose void has found a click means that click, whichever its id and time would name now. Null if unknown. */
-    private static @Nullable Instant clickOf(ClickLedgerClient client, Verdict own, List<Listed> ofFile) {
+    private static @Nullable Instant clickOf(ClickLedgerClient client, VerdictRow row, List<Listed> ofFile) {
         Instant voided = ofFile.stream()
-                .filter(given -> hasId(given, own))
+                .filter(row::names)
                 .map(Listed::clickEventTime)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
         try {
-            NamedClick named = voided == null ? NamedClick.find(client, own) : null;
+            NamedClick named = voided == null ? NamedClick.find(client, row.verdict()) : null;
             return named == null ? voided : named.eventTime();
         } catch (ApiException failure) {
             if (NamedClick.hasTooManyAttempts(failure) || "conflict".equals(failure.code())) {
@@ -127,58 +145,43 @@ record Retraction(VerdictFiles files, boolean withdrawsAll, LeftVoids left, Exec
         }
     }
 
-    private static boolean hasId(Listed given, Verdict own) {
-        return given.verdictId().equals(own.verdictId());
-    }
-
-    private static CompletableFuture<Outcome> withdraw(ClickLedgerClient client, Verdict own, Listed given) {
+    private static CompletableFuture<Outcome> withdraw(ClickLedgerClient client, VerdictRow row, Listed given) {
         if (given.isWithdrawn()) {
             return completedFuture(DUPLICATE);
         }
-        return client.submit(retraction(own, given.verdictId(), Verdict.Action.RETRACT))
-                .thenApply(outcome -> {
-                    if (outcome.status() != Outcome.Status.PENDING && !"unmatched".equals(outcome.code())) {
-                        return outcome;
-                    }
-                    return given.clickEventTime() == null && !given.standsOrWaits()
-                            ? DUPLICATE
-                            : new Outcome(
-                                    Outcome.Status.REJECTED,
-                                    "too_old",
-                                    "the click stays void: its void " + given.verdictId()
-                                            + " is over 60 days old, and can't be retracted any more");
-                });
+        return client.submit(row.as(given.verdictId(), Verdict.Action.RETRACT)).thenApply(outcome -> {
+            if (outcome.status() != Outcome.Status.PENDING && !"unmatched".equals(outcome.code())) {
+                return outcome;
+            }
+            return given.clickEventTime() == null && !given.standsOrWaits()
+                    ? DUPLICATE
+                    : new Outcome(
+                            Outcome.Status.REJECTED,
+                            "too_old",
+                            "the click stays void: its void " + given.verdictId()
+                                    + " is over 60 days old, and can't be retracted any more");
+        });
     }
 
     /** A plain retraction that finds no void would be stored, and cancel the file's next void. */
-    private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, Verdict own) {
-        return client.submit(retraction(own, own.verdictId(), Verdict.Action.RETRACT_IF_FOUND))
+    private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, VerdictRow row) {
+        return client.submit(row.as(row.verdict().verdictId(), Verdict.Action.RETRACT_IF_FOUND))
                 .thenComposeAsync(
                         outcome -> "void_came_later".equals(outcome.code())
-                                ? client.submit(own)
+                                ? client.submit(row.verdict())
                                 : completedFuture(outcome),
                         Thread::startVirtualThread);
-    }
-
-    private static Verdict retraction(Verdict row, String verdictId, Verdict.Action action) {
-        return new Verdict(
-                verdictId,
-                row.clickId(),
-                action,
-                row.reason(),
-                row.eventTime(),
-                row.advertiserId(),
-                row.publicReason());
     }
 
     private Outcome noVoid(VerdictRow row) {
         String detail = withdrawsAll
                 ? "no void of the last 60 days names this click_id, a rule's aside"
-                : "no void that a sender gave this click_id in the last 60 days has the verdict id "
+                : "no void that " + (row.hasDefaultId() ? "your token" : "a sender")
+                        + " gave this click_id in the last 60 days has the verdict id "
                         + row.verdict().verdictId()
                         + (row.ids() == null
                                 ? ""
-                                : "; was the file sent from another path, or with another --verdict-id?");
+                                : "; if another token, path or --verdict-id gave it, pass its stem as --verdict-id");
         return new Outcome(Outcome.Status.REJECTED, "no_void", detail);
     }
 

@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.server.http.Values;
 import java.io.IOException;
@@ -11,8 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Files of verdicts, to send or to retract. A plain list of click ids is enough; the rest has defaults. */
@@ -20,7 +19,6 @@ public final class VerdictFiles {
     static final List<String> REQUIRED_COLUMNS = List.of("click_id");
     static final List<String> OPTIONAL_COLUMNS = List.of(
             "verdict_id", "action", "reason", "public_reason", "event_time", "advertiser_id", "received_at", "status");
-    static final int LOOK_UPS_AT_ONCE = 16;
 
     /**
      * For rows that give none of their own.
@@ -49,23 +47,23 @@ public final class VerdictFiles {
     }
 
     public void send(FileOptions options, ClusterOptions cluster, Output output) throws IOException {
-        ExecutorService lookUps = newLookUps();
-        try {
-            new Upload<>(new VerdictUpload(this, lookUps), options, output).run(files, cluster);
-        } finally {
-            lookUps.shutdownNow();
+        try (VoidListings listings = new VoidListings()) {
+            new Upload<>(new VerdictUpload(this, listings), options, output).run(files, cluster);
         }
     }
 
     public void retract(OtherVoids others, FileOptions options, ClusterOptions cluster, Output output)
             throws IOException {
-        ExecutorService lookUps = newLookUps();
-        try (LeftVoids left = new LeftVoids(others == OtherVoids.LEAVE)) {
-            Retraction retraction = new Retraction(this, others == OtherVoids.WITHDRAW, left, lookUps);
+        try (VoidListings listings = new VoidListings();
+                LeftVoids left = new LeftVoids(others == OtherVoids.LEAVE, listings)) {
+            Retraction retraction = new Retraction(this, others == OtherVoids.WITHDRAW, left, listings);
             new Upload<>(retraction, options, output).run(files, cluster);
-        } finally {
-            lookUps.shutdownNow();
         }
+    }
+
+    /** The name of the token, which is the author of what it sends. */
+    static String senderOf(ClickLedgerClient client) {
+        return client.get("/v1/whoami").required("name").asString();
     }
 
     static Verdict.Action actionOf(InputRow row) {
@@ -94,10 +92,6 @@ public final class VerdictFiles {
                 advertiserId,
                 publicReason != null ? publicReason : defaults.publicReason());
         return new VerdictRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
-    }
-
-    private static ExecutorService newLookUps() {
-        return Executors.newFixedThreadPool(LOOK_UPS_AT_ONCE, Thread.ofVirtual().factory());
     }
 
     private VerdictIds idsOf(Path file) {

@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.client.Verdict;
 import clickledger.core.io.Sha256;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,6 +44,12 @@ record VerdictIds(String stem, @Nullable Path file) {
         return given.verdictId().equals(stem)
                 || spells(given)
                 || (file != null && storedBy030(file, given.author()).spells(given));
+    }
+
+    /** Whether release 0.3.0 gave this very row that void. */
+    boolean gaveUnder030(Verdict row, ListedVoids.Listed given) {
+        return file != null
+                && given.verdictId().equals(storedBy030(file, given.author()).of(row.advertiserId(), row.eventTime()));
     }
 
     private boolean spells(ListedVoids.Listed given) {

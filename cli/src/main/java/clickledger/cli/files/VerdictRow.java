@@ -14,4 +14,26 @@ import org.jspecify.annotations.Nullable;
 record VerdictRow(
         @JsonUnwrapped Verdict verdict,
         @JsonIgnore @Nullable VerdictIds ids,
-        @JsonIgnore boolean isListedDuplicate) {}
+        @JsonIgnore boolean isListedDuplicate) {
+
+    /** Whether its verdict id follows from its file's path, and so may be another sender's by chance. */
+    boolean hasDefaultId() {
+        return ids != null && ids.file() != null;
+    }
+
+    /** Whether the void has its verdict id, as this release or 0.3.0 spells that. */
+    boolean names(ListedVoids.Listed given) {
+        return given.verdictId().equals(verdict.verdictId()) || (ids != null && ids.gaveUnder030(verdict, given));
+    }
+
+    Verdict as(String verdictId, Verdict.Action action) {
+        return new Verdict(
+                verdictId,
+                verdict.clickId(),
+                action,
+                verdict.reason(),
+                verdict.eventTime(),
+                verdict.advertiserId(),
+                verdict.publicReason());
+    }
+}

@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import clickledger.cli.api.Output;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each row as the verdict that it is. A row that is stored but does nothing is no success. */
@@ -20,14 +20,15 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
     record Item(@JsonUnwrapped VerdictRow row, @JsonIgnore int retractionsAbove) {}
 
     private final VerdictFiles files;
-    private final Executor lookUps;
+    private final VoidListings listings;
+    private String sender = "";
 
     /** How often each verdict id and click id was retracted so far. */
     private final Map<List<String>, Integer> retractions = new HashMap<>();
 
-    VerdictUpload(VerdictFiles files, Executor lookUps) {
+    VerdictUpload(VerdictFiles files, VoidListings listings) {
         this.files = files;
-        this.lookUps = lookUps;
+        this.listings = listings;
     }
 
     @Override
@@ -38,6 +39,11 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
     @Override
     public List<String> optionalColumns() {
         return VerdictFiles.OPTIONAL_COLUMNS;
+    }
+
+    @Override
+    public void start(ClickLedgerClient client, Output output) {
+        sender = VerdictFiles.senderOf(client);
     }
 
     @Override
@@ -73,11 +79,28 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
         if (!isVoid(verdict)) {
             retractions.merge(keyOf(verdict), 1, Integer::sum);
         }
-        boolean namesNoClick = item.row().ids() != null && verdict.eventTime() == null;
+        VerdictRow row = item.row();
+        return row.hasDefaultId()
+                ? listings.thenSend(client, verdict.clickId(), listed -> send(client, row, asSentBefore(row, listed)))
+                : send(client, row, verdict);
+    }
+
+    /** A row keeps the id that 0.3.0 gave it. Under a new one it would void its click again, also after a retraction. */
+    private Verdict asSentBefore(VerdictRow row, ListedVoids listed) {
+        return listed.withRepeats().stream()
+                .filter(given -> given.author().equals(sender) && row.names(given))
+                .findFirst()
+                .map(given -> row.as(given.verdictId(), Verdict.Action.VOID))
+                .orElse(row.verdict());
+    }
+
+    private CompletableFuture<Outcome> send(ClickLedgerClient client, VerdictRow row, Verdict verdict) {
+        boolean namesNoClick = row.ids() != null && verdict.eventTime() == null;
         return client.submit(verdict)
                 .thenCompose(outcome ->
                         namesNoClick && outcome.status() == Outcome.Status.DUPLICATE && outcome.code() == null
-                                ? CompletableFuture.supplyAsync(() -> checkedRepeat(client, verdict, outcome), lookUps)
+                                ? CompletableFuture.supplyAsync(
+                                        () -> checkedRepeat(client, verdict, outcome), listings.rowThreads())
                                 : CompletableFuture.completedFuture(explained(verdict, outcome)));
     }
 

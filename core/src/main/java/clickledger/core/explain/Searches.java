@@ -9,6 +9,7 @@ import clickledger.core.clicks.ids.RowSearch.Found;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.Search.Attempts;
 import clickledger.core.explain.Search.Burst;
 import clickledger.core.explain.Search.ClickSum;
@@ -23,6 +24,7 @@ import clickledger.core.replica.Request;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +34,16 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link Search} requests, off the loop. */
+/** Answers the {@link Search} requests and {@link LookUpVerdicts}, off the loop. */
 public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
     /** How many matching rows one request handles, at up to 2 KiB each. So many costs can't overflow a sum. */
     private static final int ROWS_A_STEP = Search.STEP_BYTES / (2 << 10);
 
     /** A verdict is read with its two reasons, of up to 4 KiB each. */
     private static final int VERDICTS_A_STEP = Search.STEP_BYTES / (9 << 10);
+
+    /** A lookup takes no further id once it has so many verdicts for each that was asked for. */
+    private static final int VERDICTS_AN_ID = 8;
 
     /** Null if the request is not a search. */
     @Nullable
@@ -68,6 +73,7 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                     return rows -> sums(rows, sum, isVoid);
                 });
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
+            case LookUpVerdicts(List<String> clickIds) -> context.readBarrier().thenCompose(_ -> lookUp(clickIds));
             case Search.FindClicks find ->
                 context.readBarrier().thenCompose(_ -> {
                     IdHistory history = ids.history();
@@ -78,6 +84,29 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                 });
             default -> null;
         };
+    }
+
+    private CompletableFuture<LookUpVerdicts.Found> lookUp(List<String> clickIds) {
+        record Told(String clickId, VerdictStory story, VoidStates voids) {}
+        Function<String, VerdictStory> stories = shard.verdictStories();
+        List<Told> told = new ArrayList<>();
+        List<Long> positions = new ArrayList<>();
+        for (String clickId : clickIds) {
+            VerdictStory story = stories.apply(clickId);
+            told.add(new Told(clickId, story, shard.voidStates(clickId)));
+            positions.addAll(story.positions());
+            if (positions.size() >= VERDICTS_AN_ID * clickIds.size()) {
+                break;
+            }
+        }
+        IdHistory history = ids.history();
+        return context.loop().query(() -> {
+            Map<Long, VerdictRow> rows = new HashMap<>(history.verdictsAt(positions));
+            rows.replaceAll((_, row) -> withoutReasons(row));
+            return new LookUpVerdicts.Found(told.stream()
+                    .map(id -> new LookUpVerdicts.OfId(id.clickId(), id.story().withText(rows), id.voids()))
+                    .toList());
+        });
     }
 
     /** Call it on the loop, and use the result anywhere. */
@@ -182,13 +211,14 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                 found.rows().stream()
                         .filter(row -> select.author() == null
                                 || select.author().equals(row.verdict().author()))
-                        .map(row -> new VerdictRow(row.position(), row.stampMs(), withoutReasons(row.verdict())))
+                        .map(Searches::withoutReasons)
                         .toList(),
                 found.nextPosition());
     }
 
-    private static Verdict withoutReasons(Verdict given) {
-        return new Verdict(
+    private static VerdictRow withoutReasons(VerdictRow row) {
+        Verdict given = row.verdict();
+        Verdict brief = new Verdict(
                 given.verdictId(),
                 given.clickId(),
                 given.action(),
@@ -198,5 +228,6 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                 given.advertiserId(),
                 null,
                 given.rulesVersion());
+        return new VerdictRow(row.position(), row.stampMs(), brief);
     }
 }

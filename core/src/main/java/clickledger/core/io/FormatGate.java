@@ -22,6 +22,8 @@ public enum FormatGate {
     // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
     VOID_STATES(3),
+    /** One request reads the verdicts on many click ids. */
+    VERDICT_LOOKUP(3),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
     RULE_SALT(3),
     /** A rule's retraction may give reasons. */

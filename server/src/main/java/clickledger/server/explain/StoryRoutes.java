@@ -25,11 +25,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A click's story. */
@@ -80,18 +78,11 @@ public final class StoryRoutes {
             @Nullable Long waitingVoids) {
         static VerdictList of(String clickId, ClickStory read) {
             VoidStates voids = read.voids();
-            Map<Long, VoidStates.State> states = voids == null
-                    ? Map.of()
-                    : voids.told().stream()
-                            .collect(Collectors.toMap(VoidStates.Told::position, VoidStates.Told::state));
             return new VerdictList(
                     clickId,
                     read.verdicts().stream()
                             .map(stored -> new ListedVerdict(
-                                    StoredVerdict.of(stored),
-                                    stored.verdict().action() == Verdict.Action.VOID
-                                            ? states.get(stored.position())
-                                            : null))
+                                    StoredVerdict.of(stored), voids == null ? null : voids.stateOf(stored)))
                             .toList(),
                     Objects.requireNonNull(read.unlistedVoidsMs()).stream()
                             .map(Instant::ofEpochMilli)
@@ -188,8 +179,11 @@ public final class StoryRoutes {
     }
 
     public static String clickId(Call call) {
-        String clickId = call.text(CLICK_ID.name());
-        if (!WELL_FORMED_ID.matcher(clickId).matches()) {
+        return wellFormed(call.text(CLICK_ID.name()));
+    }
+
+    static String wellFormed(@Nullable String clickId) {
+        if (clickId == null || !WELL_FORMED_ID.matcher(clickId).matches()) {
             throw Problem.invalid("click_id must be 1 to " + ClickIds.MAX_LENGTH + " printable ASCII characters");
         }
         return clickId;

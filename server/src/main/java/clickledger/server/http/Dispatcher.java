@@ -181,7 +181,7 @@ final class Dispatcher {
         HttpRequest head = Objects.requireNonNull(exchange.asked).head();
         RequestCheck.checkBody(body, route);
         Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, head));
-        if (!route.method().equals(HttpMethod.GET)) {
+        if (!route.method().equals(HttpMethod.GET) && !route.costly()) {
             call.requireToken();
             return route.handler().handle(call);
         }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param roles who may call it; empty if it needs no token
  * @param audited whether each call is logged with its caller
  * @param diagnoses whether it says why a cluster doesn't serve, or ends that; see {@link Authenticator#identifyToDiagnose}
- * @param costly whether each call counts as a page of the largest size, so that a token runs few at once
+ * @param costly whether it is a read, of any method, whose every call counts as a page of the largest size, so that a token runs few at once
  * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
  */
 public record Route(

@@ -25,6 +25,7 @@ import clickledger.server.counts.CountRoutes;
 import clickledger.server.counts.LedgerRoutes;
 import clickledger.server.explain.ExplainRoutes;
 import clickledger.server.explain.StoryRoutes;
+import clickledger.server.explain.VerdictLookupRoutes;
 import clickledger.server.fraud.RawClickRoutes;
 import clickledger.server.fraud.RuleRoutes;
 import clickledger.server.http.HttpLimits;
@@ -107,6 +108,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new CountRoutes(node).routes());
         routes.addAll(new LedgerRoutes(node).routes());
         routes.addAll(new StoryRoutes(node).routes());
+        routes.addAll(new VerdictLookupRoutes(node).routes());
         routes.addAll(new PeriodRoutes(node).routes());
         routes.addAll(new InvoiceRoutes(node, seals).routes());
         routes.addAll(new BillingRoutes(node, seals).routes());

@@ -1,9 +1,11 @@
 package clickledger.core.clicks.verdicts;
 
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -23,6 +25,23 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
 
     public boolean isVoid(long eventTimeMs) {
         return voidClicks.stream().anyMatch(click -> click.eventTimeMs() == eventTimeMs);
+    }
+
+    public List<Long> positions() {
+        return verdicts.stream().map(told -> told.stored().position()).toList();
+    }
+
+    /** Those of the verdicts whose rows are still kept. */
+    public List<AnsweredVerdict> withText(Map<Long, VerdictRow> rowsByPosition) {
+        List<AnsweredVerdict> answered = new ArrayList<>();
+        for (ToldVerdict told : verdicts) {
+            VerdictRow row = rowsByPosition.get(told.stored().position());
+            if (row != null) {
+                Long clickMs = told.click() == null ? null : told.click().eventTimeMs();
+                answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status(), clickMs));
+            }
+        }
+        return answered;
     }
 
     /** Whether verdicts that changed a click may be missing, for lack of room. */

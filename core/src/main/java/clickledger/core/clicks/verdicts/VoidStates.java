@@ -1,6 +1,8 @@
 package clickledger.core.clicks.verdicts;
 
+import clickledger.core.model.Verdict;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the voids on one click id stand at one moment.
@@ -20,4 +22,14 @@ public record VoidStates(List<Told> told, long standing, long waiting) {
     }
 
     public record Told(long position, State state) {}
+
+    /** Null for a retraction, and for a void that repeats another or was rejected. */
+    public @Nullable State stateOf(AnsweredVerdict stored) {
+        return told.stream()
+                .filter(each ->
+                        each.position() == stored.position() && stored.verdict().action() == Verdict.Action.VOID)
+                .map(Told::state)
+                .findFirst()
+                .orElse(null);
+    }
 }

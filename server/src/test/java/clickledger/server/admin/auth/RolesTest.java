@@ -33,6 +33,7 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ledger: advertiser fraud finance operator
             GET /v1/clicks: fraud finance operator
             GET /v1/verdicts: fraud finance operator
+            POST /v1/verdicts/lookup: fraud finance operator
             GET /v1/periods: fraud finance operator
             GET /v1/periods/{period}: fraud finance operator
             GET /v1/periods/{period}/invoices: finance operator
