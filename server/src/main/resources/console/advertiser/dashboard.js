@@ -4,7 +4,7 @@ import { ApiError, download, get, getAll } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money, percent, sum } from "../lib/numbers.js";
 import { may, session } from "../lib/session.js";
-import { formatDay, formatDuration, formatMinute, formatSecond, iso } from "../lib/time.js";
+import { MINUTE_MS, formatDay, formatDuration, formatMinute, formatSecond, iso } from "../lib/time.js";
 import { action } from "../ui/forms.js";
 import { windowAddress } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
@@ -13,9 +13,11 @@ import { table, totalsColumns } from "../ui/table.js";
 import { Chart, slotBadges, slotName } from "./chart.js";
 import { controls } from "./controls.js";
 import { presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
+import { loadRevisions, revisionsCard } from "./revised.js";
 
 /** @import { Range, Slot } from "./range.js" */
-/** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null}} Figures */
+/** @import { Revisions } from "./revised.js" */
+/** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null, revisions: Revisions | null}} Figures */
 
 const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000 };
 /** Between refreshes the page asks only for the status, to learn soon that it can have none. */
@@ -31,7 +33,7 @@ export function dashboardPage(visit) {
   const { ad, as_of: asOf } = visit.query;
   const step = stepsOf(visit.query).chosen;
   const summary = h("div", { class: "stack" });
-  const details = h("div");
+  const details = h("div", { class: "stack" });
   const chart = new Chart(step, (slot) => closerAddress(visit, slot, step), visit.signal);
   const chartCard = card(`By ${step}`, chart.element);
   const body = h("div", { class: "stack" }, summary, chartCard, details);
@@ -50,7 +52,7 @@ export function dashboardPage(visit) {
       // The present is the cluster's, which may be a manual clock, and never the browser's.
       const now = asOf || status?.now;
       if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
-      latest = await loadFigures(visit, Date.parse(now));
+      latest = await loadFigures(visit, Date.parse(now), shown);
       dueMs = performance.now() + REFRESH_MS[step] - STATUS_MS / 2;
     }
     return latest;
@@ -64,7 +66,11 @@ export function dashboardPage(visit) {
     fill(summary, freshness(visit, figures), totalTiles(figures));
     chartCard.hidden = slots.length === 1;
     chart.show(slots, Date.parse(figures.counts.watermark));
-    fill(details, figures.top ? sideBySide(topAdsCard(visit, figures.top, figures.range), steps) : steps);
+    fill(
+      details,
+      figures.top ? sideBySide(topAdsCard(visit, figures.top, figures), steps) : steps,
+      figures.revisions && revisionsCard(visit, figures.revisions),
+    );
     return body;
   }
 
@@ -91,9 +97,10 @@ function countsPath({ values: [advertiser], query: { ad } }) {
 /**
  * @param {Visit} visit
  * @param {number} nowMs
+ * @param {Figures | undefined} before
  * @returns {Promise<Figures>}
  */
-async function loadFigures(visit, nowMs) {
+async function loadFigures(visit, nowMs, before) {
   const {
     values: [advertiser],
     query,
@@ -106,7 +113,12 @@ async function loadFigures(visit, nowMs) {
   // At the same watermark, so that the ads add up to the totals above them.
   const topQuery = { ...ends, as_of: counts.watermark, limit: query.rows ? MANY_ADS : FEW_ROWS };
   const top = query.ad ? null : await get(path`/v1/advertisers/${advertiser}/ads`, topQuery, signal);
-  return { range, nowMs, counts, top };
+  const revised =
+    range.step === "minute" &&
+    range.toMs - range.fromMs === MINUTE_MS &&
+    counts.windows.find((minute) => minute.revised);
+  const revisions = top && revised ? await loadRevisions(visit, revised, before?.revisions) : null;
+  return { range, nowMs, counts, top, revisions };
 }
 
 /**
@@ -214,11 +226,18 @@ function totalTiles({ range, counts }) {
 /**
  * @param {Visit} visit
  * @param {Api.Ads} top
- * @param {Range} range
+ * @param {Figures} figures
  */
-function topAdsCard(visit, top, range) {
+function topAdsCard(visit, top, { range, revisions }) {
+  const revised = new Set(revisions?.entries.map((entry) => entry.ad_id));
   /** @type {Column<Api.Ad>} */
-  const name = { title: "Ad", cell: (ad) => link(changed(visit, { ad: ad.ad_id }), ad.ad_id) };
+  const name = {
+    title: "Ad",
+    cell: (ad) => [
+      link(changed(visit, { ad: ad.ad_id }), ad.ad_id),
+      revised.has(ad.ad_id) && [" ", badge("revised", "warn")],
+    ],
+  };
   const whenEmpty =
     range.fromMs < Date.parse(top.watermark) ? "No ad has had a click in this range." : "Not known yet.";
   return card(

@@ -106,7 +106,7 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
       note(`The click of ${formatSecond(time)} is void by a void that is not listed.`),
     );
     return [
-      card("Not found", empty(why)),
+      card("Not found", empty(why), spacesNote(id ?? "", eventTime)),
       standing.length > 0 && card("Void clicks with this id", standing),
       rows.length > 0 && card("Verdicts with this id", table(columns, rows)),
     ];
@@ -180,13 +180,23 @@ function timeNaming(receivedAt) {
 }
 
 /**
+ * An id may have spaces, so one that was pasted with it is pointed out and not removed.
+ * @param {string} id
+ * @param {string | undefined} eventTime
+ */
+function spacesNote(id, eventTime) {
+  const bare = id.trim();
+  return bare && bare !== id && note("This id begins or ends with a space. Without it: ", clickLink(bare, eventTime));
+}
+
+/**
  * A click that is not found may well have been counted, at another time.
  * @param {Api.Story} story
  * @param {string | undefined} eventTime
  */
 function noClickCard(story, eventTime) {
   const why = eventTime
-    ? "No click near that time: none with this id is within 24 h 5 min of it."
+    ? "No click near that time: none with this id is within 24 h 5 min of it. Check the id and the date."
     : "Not found within the last 24 h 5 min. For an older click, give its event time.";
   return card("Click", facts(["Id", given(story.click_id)], ["State", why]));
 }

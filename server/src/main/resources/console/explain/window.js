@@ -38,7 +38,7 @@ export function windowPage(visit) {
       signal,
     );
     if (!earlier || Date.parse(earlier) >= Date.parse(ledger.watermark)) return ledger;
-    // The figures of that time are those of the last publish before it, and include only what its watermark does.
+    // The watermark may have been behind at that time, and the figures include only what it does.
     const { watermark } = await get(
       path`/v1/advertisers/${advertiser}/ads/${ad}/counts`,
       { ...minute, as_of: earlier },
@@ -83,7 +83,7 @@ export function windowPage(visit) {
         ["Billable clicks", count(latest.clicks)],
         [inCurrency("Spend"), money(latest.cost_micros)],
       ),
-      card("Revisions", table(columns(), entries), asOf),
+      card("Revisions", table(revisionColumns(), entries), asOf),
     ];
   }
 
@@ -183,7 +183,7 @@ function rawColumns(voids, watermark) {
 }
 
 /** @returns {Column<Api.Entry>[]} */
-function columns() {
+export function revisionColumns() {
   return [
     { title: "Revision", cell: (entry) => revisionLink(entry, `Revision ${entry.revision}`) },
     { title: "Reason", cell: (entry) => reasonBadge(entry.reason) },

@@ -1,6 +1,7 @@
 // @ts-check
 import { href, path } from "../lib/address.js";
 import { ApiError, download } from "../lib/api.js";
+import { fill, h } from "../lib/dom.js";
 import { reasonBadge } from "../explain/words.js";
 import { amountDue, count, inCurrency, money, signedCount } from "../lib/numbers.js";
 import { formatMinute, iso, startOfDay } from "../lib/time.js";
@@ -73,6 +74,11 @@ export function invoicePage(visit) {
     whenEmpty: "No lines.",
   };
 
+  const actions = h("div");
+  const printing = action("Download for printing", async () => {
+    await download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`);
+  });
+
   /** @returns {Promise<Api.Invoice | string>} */
   const load = () =>
     getPage(signal, lines).catch(
@@ -84,6 +90,7 @@ export function invoicePage(visit) {
     if (typeof invoice === "string") {
       return [card("No invoice", empty(invoice)), invoice === WHY_NONE[404] && earlierDays(visit)];
     }
+    fill(actions, printing);
     return [
       tiles(
         ["Invoice number", String(invoice.number), `Series ${invoice.series}. Sealed, and final`],
@@ -108,9 +115,6 @@ export function invoicePage(visit) {
     advertiserLink(advertiser, `Advertiser ${advertiser}`),
     link(href(path`/advertisers/${advertiser}/invoices`), "Invoices"),
   ];
-  const actions = action("Download for printing", async () => {
-    await download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`);
-  });
   return [
     heading(`Invoice for ${period}`, { trail, actions }),
     loaded(signal, load, render, (invoice) => (invoice === WHY_NONE[409] ? REFRESH_MS : null)),

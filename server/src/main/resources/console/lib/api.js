@@ -5,7 +5,7 @@ import { parseExactly } from "./exact-json.js";
 
 /** Session storage ends with the tab, and unlike a cookie is never sent by itself. */
 const TOKEN_KEY = "clickledger.token";
-const MAX_PAGE = 10_000;
+export const MAX_PAGE = 10_000;
 /** A node that has stopped answering must not look like one that is still loading. */
 const READ_TIMEOUT_MS = 30_000;
 /** A node that works answers every write within 5 s. */
@@ -96,12 +96,22 @@ export async function write(path, value, headers) {
 
 /**
  * Saves an answer as a file, and gives it. A plain link can't do it, because the token goes only into a header.
+ * A file may take any time, as long as more of it keeps coming.
  * @param {string} path
  * @param {Query} query
  * @param {string} fileName
  */
 export async function download(path, query, fileName) {
-  const file = await call(withQuery(path, query), {});
+  const silence = new AbortController();
+  let timer = 0;
+  function waitAnew() {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), READ_TIMEOUT_MS);
+  }
+  waitAnew();
+  const file = await call(withQuery(path, query), { signal: silence.signal }, waitAnew).finally(() =>
+    clearTimeout(timer),
+  );
   const url = URL.createObjectURL(file);
   h("a", { href: url, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
@@ -112,8 +122,9 @@ export async function download(path, query, fileName) {
  * The whole body of a node's successful answer. So neither half a file nor a proxy's page is ever saved.
  * @param {string} url
  * @param {RequestInit} request
+ * @param {() => void} [onProgress] hears of each piece of the body
  */
-async function call(url, request) {
+async function call(url, request, onProgress) {
   const headers = {
     ...request.headers,
     Authorization: `Bearer ${token.get()}`,
@@ -123,9 +134,9 @@ async function call(url, request) {
   let response, body;
   try {
     response = await fetch(url, { ...request, headers });
-    body = await response.blob();
+    body = await (onProgress ? watched(response, onProgress) : response).blob();
   } catch {
-    throw new ApiError(0, "The node did not answer.");
+    throw new ApiError(0, response ? "The answer was cut off." : "The node did not answer.");
   }
   // A proxy may drop the header that announces the mark.
   if (response.ok && (await body.slice(-END_MARK.length).text()) === END_MARK) {
@@ -140,6 +151,20 @@ async function call(url, request) {
     0,
     `The answer, with status ${response.status}, is not the node's. A proxy may want you to sign in again.`,
   );
+}
+
+/**
+ * @param {Response} response
+ * @param {() => void} onProgress
+ */
+function watched({ body, headers }, onProgress) {
+  const watch = new TransformStream({
+    transform(piece, onward) {
+      onProgress();
+      onward.enqueue(piece);
+    },
+  });
+  return new Response(body?.pipeThrough(watch), { headers });
 }
 
 /**

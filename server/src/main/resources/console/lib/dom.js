@@ -21,21 +21,59 @@ export function h(tag, attributes = {}, ...content) {
 }
 
 /**
- * Replaces an element's content, and keeps the keyboard's focus and the tables' scrolling where they were.
+ * Replaces an element's content, as {@link redraw} does.
  * @param {HTMLElement} element
  * @param {Content[]} content
  */
 export function fill(element, ...content) {
-  const focused = element.contains(document.activeElement) ? document.activeElement : null;
+  redraw(element, () => content);
+}
+
+/**
+ * Replaces an element's content, and keeps the keyboard's focus and the tables' scrolling where they were. They are noted
+ * before `draw` runs, since it may move parts of the old content into the new. A child that stays is not touched.
+ * @param {HTMLElement} element
+ * @param {() => Content} draw
+ */
+export function redraw(element, draw) {
+  const refocus = noteFocus(element);
   const scrolled = [...element.querySelectorAll(".scroller")].map((scroller) => scroller.scrollLeft);
-  element.replaceChildren(...flatten(content));
+  const children = flatten(draw()).map((child) => (typeof child === "string" ? new Text(child) : child));
+  [...element.childNodes].filter((old) => !children.includes(old)).forEach((old) => old.remove());
+  children.forEach((child, index) => {
+    const there = element.childNodes.item(index);
+    if (there !== child) element.insertBefore(child, there);
+  });
   element.querySelectorAll(".scroller").forEach((scroller, index) => (scroller.scrollLeft = scrolled[index] ?? 0));
-  if (focused && focused !== element) {
-    const twin = [...element.getElementsByTagName(focused.tagName)].find(
-      (other) => identity(other) === identity(focused),
-    );
-    if (twin instanceof HTMLElement) twin.focus({ preventScroll: true });
-  }
+  refocus();
+}
+
+/**
+ * Gives a function that puts the focus back on what has it now within the element, or on what has replaced that.
+ * @param {HTMLElement} element
+ */
+function noteFocus(element) {
+  const focused = document.activeElement;
+  if (!focused || focused === element || !element.contains(focused)) return () => {};
+  const namesakes = () =>
+    [...element.getElementsByTagName(focused.tagName)].filter((other) => identity(other) === identity(focused));
+  const place = namesakes().indexOf(focused);
+  const address = focused.getAttribute("href");
+  return () => {
+    const all = element.contains(focused) ? [focused] : namesakes();
+    const heir = all.find((other) => address && other.getAttribute("href") === address) ?? all[place] ?? all.at(-1);
+    if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
+  };
+}
+
+/** Whether a link, button or field is held down, by a pointer or a key. */
+export function isPressed() {
+  return document.querySelector(":is(a, button, input):active") !== null;
+}
+
+/** Waits for the end of a press, which is lost if its target is replaced or moved before that. */
+export async function released() {
+  while (isPressed()) await new Promise(requestAnimationFrame);
 }
 
 /** @param {Element} element */

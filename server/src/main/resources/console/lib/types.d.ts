@@ -60,6 +60,7 @@ declare namespace Api {
     start: string;
     revision?: number;
     revised: boolean;
+    watermark: string;
   }
   interface Counts extends Paged {
     watermark: string;

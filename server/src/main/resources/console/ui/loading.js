@@ -1,6 +1,6 @@
 // @ts-check
 import { ApiError } from "../lib/api.js";
-import { fill, h } from "../lib/dom.js";
+import { fill, h, isPressed, redraw, released } from "../lib/dom.js";
 import { notice } from "./parts.js";
 
 const RETRY_MS = 3_000;
@@ -15,7 +15,7 @@ export function describe(error) {
 
 /**
  * A part of a page that waits for data. While a refresh fails, is overdue or would take away selected text, what was shown
- * stays, and is marked as out of date. The same data is not drawn again.
+ * stays, and is marked as out of date. The same data is not drawn again, and nothing is drawn during a press.
  * @template Data
  * @param {AbortSignal} signal
  * @param {() => Promise<Data>} load
@@ -32,13 +32,17 @@ export function loaded(signal, load, render, refreshMs = () => null) {
   let held = null;
 
   async function refresh() {
+    let delay = "The node has not answered yet.";
     const overdue = setTimeout(() => {
       held = null;
-      if (!shown) return trouble.hasChildNodes() || tell(notice("warn", "The node has not answered yet."));
-      markStale("The node has not answered yet.");
+      if (!shown) return trouble.hasChildNodes() || tell(notice("warn", delay));
+      markStale(delay);
     }, PATIENCE_MS);
     try {
-      const data = await load();
+      const data = await load().finally(() => {
+        delay = "The page stands still while a link or button is held down.";
+        return released();
+      });
       if (signal.aborted) return;
       show(
         data,
@@ -62,10 +66,7 @@ export function loaded(signal, load, render, refreshMs = () => null) {
     const isBeingCopied = shown && selection?.isCollapsed === false && body.contains(selection.anchorNode);
     held = isBeingCopied && text !== shownText ? { data, text } : null;
     if (held) return markStale("They stand still while text in them is selected.");
-    if (text !== shownText) {
-      const content = render(data);
-      if (content !== body.firstChild) fill(body, content);
-    }
+    if (text !== shownText) redraw(body, () => render(data));
     shown = true;
     shownText = text;
     element.classList.remove("stale");
@@ -90,7 +91,7 @@ export function loaded(signal, load, render, refreshMs = () => null) {
   function markStale(why) {
     tell(notice("warn", h("strong", {}, "These figures are out of date. "), why));
     element.classList.add("stale");
-    trouble.classList.toggle("afloat", held !== null);
+    trouble.classList.toggle("afloat", held !== null || isPressed());
   }
 
   /** @param {HTMLElement} message */
@@ -104,7 +105,9 @@ export function loaded(signal, load, render, refreshMs = () => null) {
     if (delayMs !== null) setTimeout(() => requestAnimationFrame(() => signal.aborted || refresh()), delayMs);
   }
 
-  document.addEventListener("selectionchange", () => held && show(held.data, held.text), { signal });
+  document.addEventListener("selectionchange", () => released().then(() => held && show(held.data, held.text)), {
+    signal,
+  });
   refresh();
   return element;
 }

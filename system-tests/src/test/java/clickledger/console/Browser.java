@@ -106,6 +106,17 @@ final class Browser implements AutoCloseable {
         act(By.xpath("(//a|//button|//option)[normalize-space()='" + words + "']"), this::hit);
     }
 
+    /** Keeps the mouse's button down on the link or button with these words, until {@link #release}. */
+    void hold(String words) {
+        act(
+                By.xpath("(//a|//button)[normalize-space()='" + words + "']"),
+                element -> new Actions(driver).clickAndHold(element).perform());
+    }
+
+    void release() {
+        new Actions(driver).release().perform();
+    }
+
     void type(String field, String text) {
         act(By.name(field), input -> input.sendKeys(text));
     }

@@ -207,7 +207,7 @@ class ConsoleTest {
         signInAs("finance");
         browser.click("Clicks");
         browser.type("id", "a2" + Keys.ENTER);
-        browser.sees("No attempt or verdict has this click_id", "needs its event_time");
+        browser.sees("No click of the last 24 h 5 min has this click_id", "needs its event_time");
         browser.setTime("event_time", "2027-01-04T12:00:02");
         browser.click("Look up");
         browser.seesInCard("Click", "State billable", "2.000001");

@@ -433,16 +433,16 @@ class ConsoleTruthTest {
     }
 
     @Test
-    void aMinuteNamesTheLastWatermarkBeforeTheTimeThatWasTyped() {
+    void aMinuteNamesOneWatermarkForTheTimeThatWasTyped() {
         browser.open("/advertisers/35/ads/1/windows/" + NOON + "?as_of=2027-11-07T17:01:00Z");
         browser.seesInCard("Revisions", "on time");
         browser.click("List the clicks");
         browser.seesInCard("Raw clicks", "x billable");
         assertThat(browser.text("main"))
                 .contains(
-                        "as they stood at 2027-11-07 12:00:00",
-                        "As of the watermark 2027-11-07 12:00:00",
-                        "Voids are marked as of the watermark 2027-11-07 12:00:00");
+                        "as they stood at 2027-11-07 12:01:00",
+                        "As of the watermark 2027-11-07 12:01:00",
+                        "Voids are marked as of the watermark 2027-11-07 12:01:00");
     }
 
     @Test

@@ -94,7 +94,9 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         if (attempts.isEmpty() && answered.isEmpty()) {
             throw new Refusal(
                     Refusal.Code.NOT_FOUND,
-                    "no attempt or verdict has this click_id; a click older than 24 h 5 min needs its event_time");
+                    askedMs != null
+                            ? "no click near that time has this click_id; check the id and the date"
+                            : "no click of the last 24 h 5 min has this click_id; check the id; an older click needs its event_time");
         }
         return new ClickStory(
                 attempts.stream().map(Stories::withStatus).toList(),

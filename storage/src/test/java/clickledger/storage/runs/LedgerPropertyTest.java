@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,7 @@ class LedgerPropertyTest {
     private final LedgerModel model = new LedgerModel();
     private final List<RandomSource> sources = new ArrayList<>();
     private final List<LedgerEntry> fed = new ArrayList<>();
+    private final TreeSet<Long> shownWatermarks = new TreeSet<>();
     private Random random;
     private TestShard shard;
     private PeriodChecks periods;
@@ -107,6 +109,7 @@ class LedgerPropertyTest {
         CountReads.Status status = shard.status();
         assertThat(status.watermarkMs()).isBetween(watermarkMs, stamps().getMin());
         watermarkMs = status.watermarkMs();
+        shownWatermarks.add(watermarkMs);
         if (status.publishes() > model.watermarks.size()) {
             model.publish(watermarkMs, stamps().getMax());
         }
@@ -163,7 +166,18 @@ class LedgerPropertyTest {
         ReadChecks checks = new ReadChecks(shard, model, advertiserId, range, random.nextInt(8) == 0 ? 4 : 500);
         checks.counts(adId, List.of(CountReads.Step.values()).get(random.nextInt(3)), asOfMs);
         checks.topAds(asOfMs);
+        checkEarlierWatermarks();
         checks.entries(adId, random.nextBoolean() ? null : openPeriod - random.nextInt(2));
+    }
+
+    /** Also those that moved with no publish. */
+    private void checkEarlierWatermarks() {
+        for (long shownMs : shownWatermarks.reversed().stream().limit(8).toList()) {
+            assertThat(shard.call(new CountReads.ReadCounts(
+                                    17, 1L, new TimeRange(0, 0), CountReads.Step.DAY, shownMs, Page.first(1)))
+                            .watermarkMs())
+                    .isEqualTo(shownMs);
+        }
     }
 
     /** Finds entries by their ids, and by the log positions that their publishes took. */

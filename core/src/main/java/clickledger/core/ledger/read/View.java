@@ -51,7 +51,7 @@ public record View(List<Run> runs, long watermarkMs) {
         }
         List<Run> earlier = runs(run -> run.firstWatermarkMs() <= asOfMs);
         if (earlier.isEmpty()) {
-            return new Moment(0, Math.min(asOfMs, emptyThroughMs()));
+            return after(0, asOfMs);
         }
         Run run = earlier.getLast();
         long low = run.summary().firstPublish();
@@ -64,16 +64,22 @@ public record View(List<Run> runs, long watermarkMs) {
                 high = middle - 1;
             }
         }
-        return new Moment(low, run.watermarkMs(low));
+        return after(low, asOfMs);
     }
 
-    /** The last watermark before the first publish, which may hold changes of any later stamp. */
-    private long emptyThroughMs() {
-        return runs.isEmpty()
-                ? watermarkMs
-                : runs.getFirst().publish(1).sources().values().stream()
-                        .mapToLong(Publish.SourceRange::fromMs)
-                        .min()
-                        .orElse(watermarkMs);
+    /**
+     * The figures after a publish stand until the next, while the watermark moves on without a number. The next publish's
+     * ranges begin where it had got to.
+     */
+    private Moment after(long publish, long asOfMs) {
+        if (publish == lastPublish()) {
+            return new Moment(publish, asOfMs);
+        }
+        Publish next = runOf(publish + 1).publish(publish + 1);
+        long quietThroughMs = next.sources().values().stream()
+                .mapToLong(Publish.SourceRange::fromMs)
+                .min()
+                .orElse(next.watermarkMs());
+        return new Moment(publish, Math.min(asOfMs, quietThroughMs));
     }
 }

@@ -124,7 +124,10 @@ public record Health(
         }
     }
 
-    /** An ad that some click shards sum before sending. Its share of all recent clicks is estimated from theirs. */
+    /**
+     * An ad that some click shards sum before sending. Clicks go to shards by their ids, so each shard's are a sample of all, and
+     * the ad's share is the mean of its salts'. A shard that doesn't name it has seen too few to be sure, which is not none.
+     */
     record HotAd(Id advertiserId, Id adId, double share, List<Salt> salts) {}
 
     /** A click shard that keeps a partial count of a hot ad, and the ad's share of that shard's clicks. */
@@ -227,7 +230,10 @@ public record Health(
                 .map(ad -> new HotAd(
                         new Id(ad.getKey().advertiserId()),
                         new Id(ad.getKey().adId()),
-                        ad.getValue().stream().mapToDouble(Salt::share).sum() / answered.size(),
+                        ad.getValue().stream()
+                                .mapToDouble(Salt::share)
+                                .average()
+                                .orElseThrow(),
                         ad.getValue()))
                 .sorted(Comparator.comparingDouble(HotAd::share).reversed())
                 .toList();

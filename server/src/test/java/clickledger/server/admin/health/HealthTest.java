@@ -214,14 +214,14 @@ class HealthTest {
     }
 
     @Test
-    void aHotAdIsShownWithItsSalts() {
+    void aHotAdHasTheMeanShareOfItsSaltsThoughAShardHasNotNoticedIt() {
         clicks.put(ShardId.click(0), click(NOW_MS, null, new ClickShardStatus.HotAd(17, 4, 0.5)));
         clicks.put(ShardId.click(2), click(NOW_MS, null, new ClickShardStatus.HotAd(17, 4, 0.25)));
         assertThat(health().hotAds())
                 .containsExactly(new Health.HotAd(
                         new Id(17),
                         new Id(4),
-                        0.25,
+                        0.375,
                         List.of(new Health.Salt("click-0", 0.5), new Health.Salt("click-2", 0.25))));
     }
 
