@@ -9,6 +9,12 @@
   <artifactId>clickledger-client</artifactId>
   <description>The batching, retrying Java client.</description>
 
+  <properties>
+    <!-- It runs inside its users' programs, such as a Kafka Connect worker. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tools.jackson.core</groupId>

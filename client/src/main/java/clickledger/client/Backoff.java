@@ -28,6 +28,6 @@ final class Backoff {
         if (response != null && response.status() == 429) {
             pauseMs += response.retryAfterMs();
         }
-        return Math.clamp((deadlineNs - System.nanoTime()) / 1_000_000, 0, pauseMs);
+        return Math.max(0, Math.min((deadlineNs - System.nanoTime()) / 1_000_000, pauseMs));
     }
 }

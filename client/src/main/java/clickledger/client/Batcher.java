@@ -70,7 +70,7 @@ final class Batcher {
             return CompletableFuture.completedFuture(HELD_BACK);
         }
         Item item = new Item(clickId, new CompletableFuture<>());
-        Turn turn = turns.computeIfAbsent(clickId, _ -> new Turn(batchNumber, new ArrayDeque<>(0)));
+        Turn turn = turns.computeIfAbsent(clickId, id -> new Turn(batchNumber, new ArrayDeque<>(0)));
         turn.behind.add(new Waiting(item, json));
         gather(turn);
         return item.outcome;

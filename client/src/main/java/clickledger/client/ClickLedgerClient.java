@@ -92,7 +92,7 @@ public final class ClickLedgerClient implements AutoCloseable {
      * request is refused for good, as it is with a wrong token.
      */
     public CompletableFuture<BatchResult> send(Batch batch) {
-        return send(batch, _ -> {});
+        return send(batch, tried -> {});
     }
 
     /** The same, and tells of each request that was answered, on an I/O thread. */
@@ -105,12 +105,12 @@ public final class ClickLedgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<BatchResult> deliver(Batch batch) {
-        return start(new Delivery(nodes, batch, writeTimeout, _ -> {}));
+        return start(new Delivery(nodes, batch, writeTimeout, tried -> {}));
     }
 
     private <T> CompletableFuture<T> start(Retried<T> request) {
         underWay.add(request);
-        Callbacks.whenDone(request.result, (_, _) -> underWay.remove(request));
+        Callbacks.whenDone(request.result, (value, failure) -> underWay.remove(request));
         request.send();
         return request.result;
     }

@@ -17,7 +17,7 @@ final class ClientJson {
     static JsonNode readOrMissing(byte[] body) {
         try {
             return MAPPER.readTree(body);
-        } catch (JacksonException _) {
+        } catch (JacksonException notJson) {
             return MAPPER.missingNode();
         }
     }

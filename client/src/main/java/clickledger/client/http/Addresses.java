@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** The addresses behind one URL's host name. Connections keep to one of them until it fails. Thread-safe. */
 final class Addresses {
     /** A look-up blocks, so it stays off the threads that carry the other nodes' requests. */
-    private static final Executor LOOK_UPS =
-            task -> Thread.ofVirtual().name("clickledger-client-dns").start(task);
+    private static final Executor LOOK_UPS = task -> {
+        Thread thread = new Thread(task, "clickledger-client-dns");
+        thread.setDaemon(true);
+        thread.start();
+    };
 
     private final String host;
     private CompletableFuture<List<InetAddress>> lookUp = CompletableFuture.completedFuture(List.of());

@@ -9,7 +9,7 @@ public final class Callbacks {
 
     /** What the callback itself throws goes to its thread's handler. In a future that nobody reads it would be lost. */
     public static <T> void whenDone(CompletableFuture<T> work, BiConsumer<? super T, ? super Throwable> callback) {
-        var _ = work.whenComplete((value, failure) -> {
+        var unused = work.whenComplete((value, failure) -> {
             try {
                 callback.accept(value, failure);
             } catch (RuntimeException | Error bug) {

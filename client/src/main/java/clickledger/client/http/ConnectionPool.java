@@ -69,7 +69,7 @@ final class ConnectionPool {
     void abandon() {
         loop.execute(() -> {
             failWaiting(stalled());
-            abandon(_ -> true);
+            abandon(any -> true);
         });
     }
 
@@ -146,7 +146,7 @@ final class ConnectionPool {
                     opened.answerTo(this, () -> heardNs = ownHeardNs = System.nanoTime());
                     write(channel, first);
                 } else {
-                    var _ = opened.channel().close();
+                    var unused = opened.channel().close();
                 }
                 dispatch();
             });
@@ -258,7 +258,7 @@ final class ConnectionPool {
         void close() {
             connections.remove(this);
             if (channel != null) {
-                var _ = channel.close();
+                var unused = channel.close();
             }
         }
 

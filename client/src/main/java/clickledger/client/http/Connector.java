@@ -66,7 +66,7 @@ public final class Connector {
                 .resolve()
                 .thenComposeAsync(all -> connectToAny(url, all, loop, trying), loop)
                 .whenCompleteAsync(
-                        (opened, _) -> {
+                        (opened, failure) -> {
                             if (opened != null) {
                                 addresses.prefer(opened.address());
                             }
@@ -76,12 +76,12 @@ public final class Connector {
 
     private CompletableFuture<Opened> connectToAny(
             BaseUrl url, List<InetAddress> addresses, EventLoop loop, Consumer<InetAddress> trying) {
-        trying.accept(addresses.getFirst());
-        CompletableFuture<Opened> first = connectTo(url, addresses.getFirst(), loop);
+        trying.accept(addresses.get(0));
+        CompletableFuture<Opened> first = connectTo(url, addresses.get(0), loop);
         return addresses.size() == 1
                 ? first
                 : first.exceptionallyCompose(
-                        _ -> connectToAny(url, addresses.subList(1, addresses.size()), loop, trying));
+                        failure -> connectToAny(url, addresses.subList(1, addresses.size()), loop, trying));
     }
 
     private CompletableFuture<Opened> connectTo(BaseUrl url, InetAddress address, EventLoop loop) {
@@ -92,7 +92,7 @@ public final class Connector {
                 .handler(new CloseOnFailure())
                 .connect(address, url.port());
         CompletableFuture<Opened> ready = new CompletableFuture<>();
-        connected.addListener(_ -> {
+        connected.addListener(done -> {
             if (connected.isSuccess()) {
                 ready.complete(new Opened(connected.channel(), address));
             } else {
@@ -116,7 +116,7 @@ public final class Connector {
                     secured.completeExceptionally(handshake.cause());
                 }
             } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
-                var _ = channel.close();
+                var unused = channel.close();
                 secured.completeExceptionally(e);
             }
         });
@@ -160,7 +160,7 @@ public final class Connector {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (context.pipeline().last() == this) {
-                var _ = context.close();
+                var unused = context.close();
             } else {
                 context.fireExceptionCaught(cause);
             }

@@ -90,7 +90,7 @@ final class NodeEndpoint {
         if (unanswered.getAndIncrement() == 0) {
             waitingSinceNs = System.nanoTime();
         }
-        Callbacks.whenDone(answer, (_, failure) -> {
+        Callbacks.whenDone(answer, (response, failure) -> {
             unanswered.decrementAndGet();
             if (failure instanceof UnreachableException) {
                 healthy = false;

@@ -35,8 +35,8 @@ public final class Nodes implements AutoCloseable {
         List<EventLoop> each =
                 Stream.generate(loops::next).limit(limits.threads).toList();
         int pools = urls.size() * limits.threads;
-        int min = Math.ceilDiv(limits.minConnections, pools);
-        int max = Math.ceilDiv(limits.maxConnections, pools);
+        int min = Math.floorDiv(limits.minConnections - 1, pools) + 1;
+        int max = Math.floorDiv(limits.maxConnections - 1, pools) + 1;
         nodes = urls.stream()
                 .map(url -> {
                     Addresses addresses = new Addresses(url.host());
@@ -45,11 +45,11 @@ public final class Nodes implements AutoCloseable {
                             each.stream()
                                     .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
                                     .toList(),
-                            new ConnectionPool(url, addresses, each.getFirst(), connector, 0, 1),
+                            new ConnectionPool(url, addresses, each.get(0), connector, 0, 1),
                             limits.stallTimeout);
                 })
                 .toList();
-        each.getFirst()
+        each.get(0)
                 .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
                 .addListener(Nodes::reportFailure);
     }
@@ -85,7 +85,7 @@ public final class Nodes implements AutoCloseable {
             }
         };
         Future<?> timer = loops.schedule(end, patience.toMillis(), MILLISECONDS);
-        Callbacks.whenDone(answer, (_, _) -> timer.cancel(false));
+        Callbacks.whenDone(answer, (value, failure) -> timer.cancel(false));
     }
 
     private void route(ApiRequest request, CompletableFuture<Response> answer) {
@@ -115,7 +115,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     void watch() {
-        if (nodes.size() > 1 || nodes.getFirst().hasSeveralAddresses()) {
+        if (nodes.size() > 1 || nodes.get(0).hasSeveralAddresses()) {
             boolean anyIsSilent = nodes.stream().anyMatch(NodeEndpoint::isSilent);
             try {
                 nodes.forEach(node -> node.watch(anyIsSilent, nodes));

@@ -57,7 +57,7 @@ final class SendWindow {
         }
         long sentNs = clockNs.getAsLong();
         for (Request request : leaving) {
-            Callbacks.whenDone(request.answer, (response, _) -> {
+            Callbacks.whenDone(request.answer, (response, failure) -> {
                 ended(request.bytes, response != null && response.status() != TOO_SLOW, answeredBefore, sentNs);
                 sendWhatFits();
             });
@@ -74,7 +74,7 @@ final class SendWindow {
             limitBytes = carriedBytes;
         } else if (answered) {
             // It at most doubles in a round, since a shaped link passes a first burst at full speed.
-            limitBytes = Math.clamp(carriedBytes, limitBytes, limitBytes + bytes);
+            limitBytes = Math.max(limitBytes, Math.min(carriedBytes, limitBytes + bytes));
         }
     }
 }
