@@ -411,7 +411,7 @@ final class ForkSchedule {
             scheduler.runFor(random.nextInt(3000));
         }
         if (scheduler.chance(0.3)) {
-            world.spec().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
+            world.spec().initialMap().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
         }
     }
 

@@ -91,7 +91,7 @@ final class SimulatedBackupSource implements BackupSource {
     @Override
     public void hold(Duration time) {
         repeated(() -> Futures.each(
-                spec().shards(ShardId.Kind.CLICK),
+                spec().initialMap().clickShards(),
                 shard -> shards.callLeader(shard, new HoldBatches(time.toMillis()), TIMEOUT_MS)));
     }
 

@@ -48,20 +48,4 @@ public record ClusterSpec(
     public ShardMap initialMap() {
         return ShardMap.initial(clickShards, ledgerShards);
     }
-
-    public ShardId clickShardOf(String clickId) {
-        return initialMap().clickShardOf(clickId);
-    }
-
-    public ShardId ledgerShardOf(long advertiserId) {
-        return initialMap().ledgerShardOf(advertiserId);
-    }
-
-    public List<ShardId> shards(ShardId.Kind kind) {
-        return initialMap().shards(kind);
-    }
-
-    public List<ShardId> allShards() {
-        return initialMap().allShards();
-    }
 }
