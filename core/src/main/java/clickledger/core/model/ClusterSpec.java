@@ -1,8 +1,6 @@
 package clickledger.core.model;
 
 import clickledger.core.io.Format;
-import clickledger.core.replica.ShardId;
-import java.util.List;
 
 /**
  * What is fixed when a cluster is created, and the same on every node.
