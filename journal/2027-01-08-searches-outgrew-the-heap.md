@@ -1,5 +1,7 @@
 # The searches of rules outgrew the heap
 
+Superseded in part by [Listings of raw clicks stay within their room](decisions/listing-budget.md).
+
 **Found by** the independent check of the clients, made by a model.
 
 **How it showed.** Three nodes of 512m with 16 shards held 900,000 clicks, with ids of 100 bytes and user agents as sources. Four rules

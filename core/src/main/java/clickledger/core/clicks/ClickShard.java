@@ -8,6 +8,7 @@ import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.Explainer;
 import clickledger.core.explain.ReadStory;
+import clickledger.core.explain.Search;
 import clickledger.core.explain.Searches;
 import clickledger.core.explain.Stories;
 import clickledger.core.io.DamagedFileException;
@@ -48,10 +49,19 @@ public final class ClickShard implements Replica {
      * Builds click replicas on the given storage.
      *
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
+     * @param listingBytes the heap for all the listings of raw clicks that it reads at once
      */
     public record Builder(
-            IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive, long maxOutboxBytes)
+            IdIndex.Factory ids,
+            VerdictStore.Factory verdicts,
+            ArchiveFormat archive,
+            long maxOutboxBytes,
+            long listingBytes)
             implements Factory {
+        public Builder(IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive, long maxOutboxBytes) {
+            this(ids, verdicts, archive, maxOutboxBytes, Search.STEP_BYTES);
+        }
+
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
             SavedShard saved =
@@ -112,6 +122,7 @@ public final class ClickShard implements Replica {
 
     private final ReplicaContext context;
     private final FairQueue queries;
+    private final long bytesAListing;
     private final ClickState state;
     private final Leader leader;
     private final EarlyWrites writes;
@@ -127,6 +138,7 @@ public final class ClickShard implements Replica {
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
         this.context = context;
         queries = new FairQueue(context.loop(), TURNS);
+        bytesAListing = parts.listingBytes() / TURNS.running();
         state = new ClickState(context, parts, saved);
         leader = new Leader(
                 context,
@@ -181,6 +193,8 @@ public final class ClickShard implements Replica {
             case RescuedVerdicts store -> resent.store(store);
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
+            case Search.SelectAttempts listing ->
+                Objects.requireNonNull(searches.handle(listing.within(bytesAListing)));
             case ReadStory read -> stories.read(read);
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);

@@ -23,6 +23,9 @@ public final class Search {
     /** The most heap that one request takes with the longest texts: its rows, its answer and their encoded copies. */
     public static final int STEP_BYTES = 32 << 20;
 
+    /** The most that an attempt takes of that. */
+    public static final int ATTEMPT_BYTES = 2 << 10;
+
     private Search() {}
 
     /** Asks where the log ends. */
@@ -66,6 +69,12 @@ public final class Search {
             long endPosition,
             int limit,
             @Since(3) boolean markVoid) implements Request<Attempts> {
+        /** The same for as many rows as fit so much heap, and one at least. */
+        public SelectAttempts within(long bytes) {
+            int fitting = Math.clamp(bytes / ATTEMPT_BYTES, 1, Integer.MAX_VALUE);
+            return new SelectAttempts(filter, fromPosition, endPosition, Math.min(limit, fitting), markVoid);
+        }
+
         @Override
         public Lane lane() {
             return Lane.BULK;

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link Search} requests and {@link LookUpVerdicts}, off the loop. */
 public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
-    /** How many matching rows one request handles, at up to 2 KiB each. So many costs can't overflow a sum. */
-    private static final int ROWS_A_STEP = Search.STEP_BYTES / (2 << 10);
+    /** How many matching rows one request handles. So many costs can't overflow a sum. */
+    private static final int ROWS_A_STEP = Search.STEP_BYTES / Search.ATTEMPT_BYTES;
 
     /** A verdict is read with its two reasons, of up to 4 KiB each. */
     private static final int VERDICTS_A_STEP = Search.STEP_BYTES / (9 << 10);

@@ -29,6 +29,15 @@ public final class RawClickRoutes {
     /** A page ends after so many searches even if it isn't full, so that every request is answered soon. */
     private static final int SEARCHES_A_PAGE = 16;
 
+    /** A row's JSON without its two texts, at the most. */
+    private static final int BARE_ROW_BYTES = 300;
+
+    /** A {@code char} that JSON writes by its number. */
+    private static final int ESCAPE_BYTES = 6;
+
+    /** An id of 128 quotes, and a source of 128 characters of two {@code char}s each. */
+    private static final int WIDEST_ROW_BYTES = BARE_ROW_BYTES + 2 * 128 + 2 * 128 * ESCAPE_BYTES;
+
     private final NodeServices node;
 
     /** {@code status} is {@code click} or {@code duplicate}. Only a click can be void; that is null until an upgrade is finished. */
@@ -66,6 +75,37 @@ public final class RawClickRoutes {
 
     record RawClicks(List<RawClick> clicks, @Nullable String nextCursor) {}
 
+    /** The rows so far. Their JSON never outgrows the room that was reserved for it. */
+    private static final class Page {
+        final List<RawClick> rows = new ArrayList<>();
+        private final int limit;
+        private final long roomBytes;
+        private long bytes;
+
+        Page(Call call) {
+            limit = call.limit();
+            roomBytes = call.roomBytes();
+        }
+
+        /** How many more to ask for. Once half of the room is used, each search would bring too few. */
+        int wantedRows() {
+            long fitting = (roomBytes - bytes) / WIDEST_ROW_BYTES;
+            int missing = limit - rows.size();
+            return missing <= fitting ? missing : bytes > roomBytes / 2 ? 0 : (int) Math.max(1, fitting);
+        }
+
+        void add(RawClick row) {
+            rows.add(row);
+            bytes += BARE_ROW_BYTES + bytesOf(row.clickId()) + (row.source() == null ? 0 : bytesOf(row.source()));
+        }
+
+        private static int bytesOf(String text) {
+            return text.chars()
+                    .map(c -> c < ' ' || c > '~' ? ESCAPE_BYTES : c == '"' || c == '\\' ? 2 : 1)
+                    .sum();
+        }
+    }
+
     public RawClickRoutes(NodeServices node) {
         this.node = node;
     }
@@ -79,6 +119,7 @@ public final class RawClickRoutes {
                                 Parameter.required("to", "Event times before this one."),
                                 Parameter.optional("source", "Only this source's."))
                         .paged()
+                        .rowsOfUpTo(WIDEST_ROW_BYTES)
                         .json(RawClicks.class, this::clicks));
     }
 
@@ -88,26 +129,25 @@ public final class RawClickRoutes {
         TimeRange range = LedgerQueries.range(call);
         ClickFilter filter =
                 new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
-        return fill(
-                call, new ArrayList<>(), call.limit(), filter, LogCursor.of(call, node.shardMap()), SEARCHES_A_PAGE);
+        return fill(call, new Page(call), filter, LogCursor.of(call, node.shardMap()), SEARCHES_A_PAGE);
     }
 
     private CompletableFuture<RawClicks> fill(
-            Call call, List<RawClick> page, int limit, ClickFilter filter, LogCursor at, int searchesLeft) {
-        if (at.isEnd(node.shardMap()) || page.size() == limit || searchesLeft == 0) {
-            return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.shardMap())));
+            Call call, Page page, ClickFilter filter, LogCursor at, int searchesLeft) {
+        if (at.isEnd(node.shardMap()) || page.wantedRows() == 0 || searchesLeft == 0) {
+            return CompletableFuture.completedFuture(new RawClicks(page.rows, at.encode(node.shardMap())));
         }
         Search.SelectAttempts search = new Search.SelectAttempts(
-                filter, at.position(), Long.MAX_VALUE, limit - page.size(), node.allows(FormatGate.VOID_STATES));
+                filter, at.position(), Long.MAX_VALUE, page.wantedRows(), node.allows(FormatGate.VOID_STATES));
         return node.forCall(call)
                 .ask(ShardId.click(at.shard()), search)
                 .thenComposeAsync(
                         found -> {
-                            page.addAll(RawClick.of(found));
+                            RawClick.of(found).forEach(page::add);
                             LogCursor next = found.nextPosition() == Long.MAX_VALUE
                                     ? at.nextShard()
                                     : new LogCursor(at.shard(), found.nextPosition());
-                            return fill(call, page, limit, filter, next, searchesLeft - 1);
+                            return fill(call, page, filter, next, searchesLeft - 1);
                         },
                         RenderPool.EXECUTOR);
     }

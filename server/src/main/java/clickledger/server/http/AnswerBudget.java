@@ -51,6 +51,11 @@ final class AnswerBudget {
             wanted = Math.min(bytes, limit / 8);
         }
 
+        /** What it reserves. With a small heap, that is less than the largest pages ask for. */
+        long bytes() {
+            return wanted;
+        }
+
         /** Completes, on any thread, once the room is held. It fails if the node has none, or on {@link #giveUp}. */
         CompletableFuture<Done> reserve() {
             synchronized (AnswerBudget.this) {

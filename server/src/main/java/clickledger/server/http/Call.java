@@ -124,6 +124,11 @@ public final class Call {
         return text == null ? byDefault : Values.choice(name, text, byDefault.getDeclaringClass());
     }
 
+    /** The memory that is reserved for a read's answer. */
+    public long roomBytes() {
+        return Objects.requireNonNull(exchange.room, "only a read has room").bytes();
+    }
+
     /** The size of the page. */
     public int limit() {
         Long limit = optionalId(Parameter.LIMIT.name());

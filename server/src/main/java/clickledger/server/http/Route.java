@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param audited whether each call is logged with its caller
  * @param diagnoses whether it says why a cluster doesn't serve, or ends that; see {@link Authenticator#identifyToDiagnose}
  * @param costly whether it is a read, of any method, whose every call counts as a page of the largest size, so that a token runs few at once
+ * @param rowBytes the room that a read reserves for each row of its page
  * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
  */
 public record Route(
@@ -35,6 +36,7 @@ public record Route(
         boolean audited,
         boolean diagnoses,
         boolean costly,
+        long rowBytes,
         List<Parameter> parameters,
         int maxBodyBytes,
         @Nullable Consumer<Caller> admission,
@@ -86,7 +88,7 @@ public record Route(
     /** The room to reserve for the answer to a read. */
     long answerBytes(Call call) {
         long rows = parameters.contains(Parameter.LIMIT) ? call.limit() : 0;
-        return AnswerBudget.SMALL_BYTES + ROW_BYTES * (costly ? Call.MAX_LIMIT : rows);
+        return AnswerBudget.SMALL_BYTES + rowBytes * (costly ? Call.MAX_LIMIT : rows);
     }
 
     /** Gathers a route's parts. {@link #json} or {@link #to} ends it. */
@@ -101,6 +103,7 @@ public record Route(
         private boolean audited;
         private boolean diagnoses;
         private boolean costly;
+        private long rowBytes = ROW_BYTES;
         private int maxBodyBytes = SMALL_BODY_BYTES;
         private @Nullable Consumer<Caller> admission;
         private @Nullable Content takes;
@@ -129,6 +132,11 @@ public record Route(
 
         public Builder diagnoses() {
             diagnoses = true;
+            return this;
+        }
+
+        public Builder rowsOfUpTo(long bytes) {
+            rowBytes = bytes;
             return this;
         }
 
@@ -189,6 +197,7 @@ public record Route(
                     audited,
                     diagnoses,
                     costly,
+                    rowBytes,
                     List.copyOf(parameters),
                     maxBodyBytes,
                     admission,

@@ -32,12 +32,14 @@ public final class Replicas {
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
         return switch (shard.kind()) {
             case CLICK ->
-                ClickShard.factory(
+                new ClickShard.Builder(
                         SegmentedIdIndex.factory(
                                 config.idBytes() / clickReplicasPerNode(config),
                                 sharedHeapBytes(config) * 3 / 8 / clickReplicasPerNode(config)),
                         RunVerdictStore.factory(Migration::verdictHistory),
-                        new ParquetArchive());
+                        new ParquetArchive(),
+                        ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+                        config.heapBytes() / 8 / clickReplicasPerNode(config));
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(sharedHeapBytes(config)));
             case CONTROL ->
                 ControlReplica.factory(

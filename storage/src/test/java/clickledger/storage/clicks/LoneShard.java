@@ -92,8 +92,12 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     }
 
     LoneShard(ClusterSpec spec, long maxOutboxBytes, IdIndex.Factory ids) {
+        this(spec, new ClickShard.Builder(ids, RunVerdictStore.FACTORY, new ParquetArchive(), maxOutboxBytes));
+    }
+
+    LoneShard(ClusterSpec spec, Replica.Factory factory) {
         super(ShardId.click(0), spec, new MemoryFileStore());
-        factory = new ClickShard.Builder(ids, RunVerdictStore.FACTORY, new ParquetArchive(), maxOutboxBytes);
+        this.factory = factory;
         start();
     }
 
