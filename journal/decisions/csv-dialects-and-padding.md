@@ -30,6 +30,9 @@ Real programs wrote 2,000 clicks whose ids and sources were rich in quotes, back
 The third and fourth lines are the price: sound CSV with such values now needs the option. `psql -A` can't write a bar or a line break within a value. Its misread
 rows differ only in the source, which was the last column. ClickHouse, MySQL and Spark were not run: `CsvPropertiesTest` only imitates them.
 
+That price was too high for a `source`, which names no click and no amount: a spreadsheet with `C:\Users\bob` or JSON there needed the option. One bare backslash or doubled quote proves that no writer of escapes made a value, so
+such texts now pass. `C:\temp` proves nothing, but a path is far likelier than a tab, so it passes with a remark. A database's source with a tab or a line break therefore keeps its escape, unless the dialect is named. The table is from before this change.
+
 The product's own listings are known by their headers. To guard their backslashes with an apostrophe would have changed their bytes, and misread an older listing's `'a\b`.
 
 ## Padding
@@ -42,7 +45,8 @@ The product's own listings are known by their headers. To guard their backslashe
 | **The header decides for texts. For numbers, the value after them must not start with a digit** | Chosen |
 
 The test for a digit is a necessary condition: any shift among numbers and times moves one of them, or its second half, into the next column. So a row's fate depends only on itself
-and its header. The price is that a padded file with IP addresses for sources needs `--padded`.
+and its header. At first that refused padded files with `163.com` or IP addresses for sources, which 0.3.0 read. But a number's last piece moves whole, so
+some later value must also look like the end of a number. As in 0.3.0, `1.250.100.200` counts as an address.
 
 A row that is longer than its header is held to more: no column that is read may be at risk. Without that, sources that 0.3.0 had refused were cut in silence.
 
@@ -50,6 +54,9 @@ A row that is longer than its header is held to more: no column that is read may
 
 With Jackson's CSV parser, a row came out only once the next had begun, which held back a pipe's last row. It also needed a reader that could rewind after a broken quote.
 `CsvSplitter` replaces both, in 200 lines, and tells which values were quoted.
+
+A later check confirmed Jackson's delay, with each kind of line end. FastCSV 4.0.0 and Commons CSV 1.10.0 do give a pipe's last row at once. But in their default settings both throw at a quote that is
+not closed, having consumed the sound rows after it. Either would bring back the rewinding reader.
 
 A line above the header is now a bad row if it would be a valid one, and its id is one word or it has a number or time. That replaces a comparison of its shape with 1,000 ids below. So a title such as `Sheet1` above
 a bare list of ids fails the command, and an id with a space in that place is only named. Neither changes what is sent.

@@ -40,6 +40,8 @@ final class CsvRows implements RowSource {
     /** Whether the header's first rows could be the rest of a report's title. */
     private boolean mayBeInTitle;
 
+    private boolean hasRemarkedOnDialect;
+
     private CsvRows(BufferedReader text, WantedFields fields, FileOptions options, char separator, Line first)
             throws IOException {
         this.lines = new CsvSplitter(text, separator, options.dialect(), first.number() + 1);
@@ -220,6 +222,11 @@ final class CsvRows implements RowSource {
                     + " columns; it may have been cut short";
             listener.row(line.number(), cells(line), flaw);
         } else {
+            String remark = hasRemarkedOnDialect || options.namesADialect() ? null : Dialect.remark(line, header, separator);
+            if (remark != null) {
+                hasRemarkedOnDialect = true;
+                listener.note(line.number(), remark);
+            }
             listener.row(line.number(), cells(line), null);
         }
     }

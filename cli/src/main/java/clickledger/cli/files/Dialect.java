@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import java.util.Set;
 import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.explain.Cause;
 import clickledger.server.http.Values;
@@ -24,6 +25,15 @@ enum Dialect {
     private static final Pattern ESCAPE =
             Pattern.compile("\\\\(?![\\p{Alnum}&&[^" + CsvSplitter.ESCAPE_LETTERS + "]])");
 
+    /** All that writers of escapes produce. One at a value's end has escaped a separator or a line break. */
+    private static final Pattern WRITTEN_ESCAPE =
+            Pattern.compile("\\\\(?:[" + CsvSplitter.ESCAPE_LETTERS + "\\\\'\",;|\t\r\n]|\\z)");
+
+    private static final Pattern ESCAPED_MARK = Pattern.compile("\\\\(?!\\p{Alnum})");
+
+    /** They name no click and no amount. */
+    private static final Set<String> FREE_TEXTS = Set.of("source", "reason", "public_reason");
+
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;|\t\r\n]|^\\z");
 
     /** How the headers of {@code clicks} and of {@code causes.csv} begin. Those files are known to be {@link #CSV}. */
@@ -36,7 +46,7 @@ enum Dialect {
         for (Map.Entry<String, Integer> read : header.columns().entrySet()) {
             int column = read.getValue();
             String value = column < row.values().size() ? row.values().get(column) : "";
-            if (value.indexOf('\\') >= 0 && ESCAPE.matcher(value).find() && !isOwn(header, separator)) {
+            if (value.indexOf('\\') >= 0 && mayBeEscaped(read.getKey(), value, row.quoted().get(column)) && !isOwn(header, separator)) {
                 return read.getKey() + " " + Values.quote(value)
                         + " has a backslash, which may be an escape; use --dialect "
                         + (row.quoted().get(column) ? QUOTED_ESCAPED : ESCAPED) + " if it is, or else --dialect csv";
@@ -50,6 +60,32 @@ enum Dialect {
             }
         }
         return null;
+    }
+
+    /** For a row with no {@link #doubt}: which of its texts would have a tab, a line break or the like in another dialect, or null. */
+    static @Nullable String remark(Line row, CsvHeader header, char separator) {
+        for (Map.Entry<String, Integer> read : header.columns().entrySet()) {
+            String value = row.values().get(read.getValue());
+            boolean quoted = row.quoted().get(read.getValue());
+            if (value.indexOf('\\') >= 0 && hasOnlyEscapes(value, quoted) && !isOwn(header, separator)) {
+                return "backslashes as in " + read.getKey() + " " + Values.quote(value)
+                        + " are read as ordinary text; if they are escapes, use --dialect " + (quoted ? QUOTED_ESCAPED : ESCAPED);
+            }
+        }
+        return null;
+    }
+
+    /** A free text such as {@code C:\temp} passes, though it could be an escaped tab. */
+    private static boolean mayBeEscaped(String field, String value, boolean quoted) {
+        return FREE_TEXTS.contains(field)
+                ? hasOnlyEscapes(value, quoted) && ESCAPED_MARK.matcher(value).find()
+                : ESCAPE.matcher(value).find();
+    }
+
+    /** A writer of escapes leaves no backslash bare, and within quotes no quote. */
+    private static boolean hasOnlyEscapes(String value, boolean quoted) {
+        String rest = WRITTEN_ESCAPE.matcher(value).replaceAll("");
+        return rest.indexOf('\\') < 0 && !(quoted && rest.indexOf('"') >= 0);
     }
 
     /** Databases write tabs and bars with no quoting. */

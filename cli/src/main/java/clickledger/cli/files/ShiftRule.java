@@ -18,8 +18,13 @@ final class ShiftRule {
     private static final Set<String> MINOR = Set.of("source", "reason");
 
     private static final Set<String> NUMBERS = Set.of("advertiserid", "adid", "eventtime", "costmicros", "receivedat");
+    private static final Set<String> TIMES = Set.of("eventtime", "receivedat");
     private static final Set<String> WORDS = Set.of("currency", "action");
     private static final Pattern NUMBER_START = Pattern.compile("[=\"+\\h]*\\d");
+
+    /** A number or its end, perhaps with an exponent or a unit. An IP address is none. */
+    private static final Pattern NUMBER_END = Pattern.compile(
+            "(?!(?:(?:0|[1-9]\\d{0,2})\\.){3}(?:0|[1-9]\\d{0,2})\\z)[=\"+\\h]*\\d[\\d.,'’\\h]*+(?:[Ee][+-]?\\d+)?(?:(?<!\\.)[^\\d.]+\\.?)?");
 
     private final CsvHeader header;
     private final char separator;
@@ -71,7 +76,8 @@ final class ShiftRule {
         // A shift among the numbers and times moves the last of them, or its second half, into the next column.
         int next = lastNumber + 1;
         boolean mayHaveMoved =
-                lastNumber >= 0 && NUMBER_START.matcher(values.get(next)).lookingAt();
+                lastNumber >= 0 && NUMBER_START.matcher(values.get(next)).lookingAt()
+                && (TIMES.contains(keys.get(lastNumber)) || values.stream().skip(next).anyMatch(NUMBER_END.asMatchPredicate()));
         return mayHaveMoved ? describe(lastNumber, next) : null;
     }
 

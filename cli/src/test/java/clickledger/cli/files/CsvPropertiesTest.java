@@ -110,6 +110,12 @@ class CsvPropertiesTest {
             Result unnamed = read(file);
 
             assertExactOrRefused(seed, file, clicks, named);
+            if (writer.dialect.name().endsWith("ESCAPED") && unnamed.messages.contains("are read as ordinary text")) {
+                // A source's escaped tabs and line breaks, and nothing else, are kept as they were written.
+                unnamed.clicks.stream()
+                        .filter(click -> !readPart(clicks).contains(click))
+                        .forEach(click -> click.compute("source", (_, text) -> text.replace("\\t", "\t").replace("\\n", "\n")));
+            }
             assertExactOrRefused(seed, file, clicks, unnamed);
             assertThat(named.messages.lines().filter(line -> line.contains("rows.txt:")))
                     .as("seed %d:%n%s", seed, file)

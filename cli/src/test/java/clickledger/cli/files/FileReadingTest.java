@@ -499,6 +499,36 @@ class FileReadingTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {",", ";", "\t"})
+    void pathsAndJsonInASourceNeedNoDialect(String separator) throws IOException {
+        List<String> sources = List.of(
+                "C:\\Users\\bob\\", "C:\\temp\\new.txt", "\\\\srv\\ads", "CORP\\tom", "{\"q\":\"a \\\"b\\\"\\n\"}", "https:\\/\\/a.example");
+        StringBuilder rows = new StringBuilder(HEADER.replace(",", separator));
+        for (String source : sources) {
+            rows.append("a,1,1,1799150403000,5,".replace(",", separator))
+                    .append(source.contains("\"") ? '"' + source.replace("\"", "\"\"") + '"' : source)
+                    .append("\r\n");
+        }
+
+        assertThat(run("import", rows.toString(), UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("source")).isEqualTo(sources);
+        assertThat(err.toString()).contains("rows.txt:3: backslashes").hasLineCount(1);
+    }
+
+    @Test
+    void aPaddedRowsSourceMayStartWithADigitUnlessItMayEndANumber() throws IOException {
+        List<String> sources = List.of("10.0.0.1", "192.168.100.200", "2001:db8::1", "163.com", "9gag.com", "0194f6c2-77aa");
+        List<String> ends = List.of("000", "50 EUR", "50€", "5E+05", "000.00", "1.250.000", "1.250.000.000");
+        StringBuilder rows = new StringBuilder(HEADER.strip() + ",\n");
+        for (List<String> values : List.of(sources, ends)) {
+            values.forEach(value -> rows.append("a,1,1,1799150403000,2," + value + ",\n"));
+        }
+
+        assertThat(run("import", rows.toString(), UTF_8)).isOne();
+        assertThat(printed("source")).isEqualTo(sources);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"\u2028", "\u2029", "\u0085"})
     void aUnicodeLineSeparatorInJsonEndsNoLine(String separator) throws IOException {
         String click = CLICK.replace("Café", "a," + separator + "b");
