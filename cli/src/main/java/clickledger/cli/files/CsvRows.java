@@ -222,7 +222,8 @@ final class CsvRows implements RowSource {
                     + " columns; it may have been cut short";
             listener.row(line.number(), cells(line), flaw);
         } else {
-            String remark = hasRemarkedOnDialect || options.namesADialect() ? null : Dialect.remark(line, header, separator);
+            String remark =
+                    hasRemarkedOnDialect || options.namesADialect() ? null : Dialect.remark(line, header, separator);
             if (remark != null) {
                 hasRemarkedOnDialect = true;
                 listener.note(line.number(), remark);

@@ -1,12 +1,12 @@
 package clickledger.cli.files;
 
-import java.util.Set;
 import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.explain.Cause;
 import clickledger.server.http.Values;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,9 @@ enum Dialect {
         for (Map.Entry<String, Integer> read : header.columns().entrySet()) {
             int column = read.getValue();
             String value = column < row.values().size() ? row.values().get(column) : "";
-            if (value.indexOf('\\') >= 0 && mayBeEscaped(read.getKey(), value, row.quoted().get(column)) && !isOwn(header, separator)) {
+            if (value.indexOf('\\') >= 0
+                    && mayBeEscaped(read.getKey(), value, row.quoted().get(column))
+                    && !isOwn(header, separator)) {
                 return read.getKey() + " " + Values.quote(value)
                         + " has a backslash, which may be an escape; use --dialect "
                         + (row.quoted().get(column) ? QUOTED_ESCAPED : ESCAPED) + " if it is, or else --dialect csv";
@@ -69,7 +71,8 @@ enum Dialect {
             boolean quoted = row.quoted().get(read.getValue());
             if (value.indexOf('\\') >= 0 && hasOnlyEscapes(value, quoted) && !isOwn(header, separator)) {
                 return "backslashes as in " + read.getKey() + " " + Values.quote(value)
-                        + " are read as ordinary text; if they are escapes, use --dialect " + (quoted ? QUOTED_ESCAPED : ESCAPED);
+                        + " are read as ordinary text; if they are escapes, use --dialect "
+                        + (quoted ? QUOTED_ESCAPED : ESCAPED);
             }
         }
         return null;

@@ -75,9 +75,10 @@ final class ShiftRule {
         }
         // A shift among the numbers and times moves the last of them, or its second half, into the next column.
         int next = lastNumber + 1;
-        boolean mayHaveMoved =
-                lastNumber >= 0 && NUMBER_START.matcher(values.get(next)).lookingAt()
-                && (TIMES.contains(keys.get(lastNumber)) || values.stream().skip(next).anyMatch(NUMBER_END.asMatchPredicate()));
+        boolean mayHaveMoved = lastNumber >= 0
+                && NUMBER_START.matcher(values.get(next)).lookingAt()
+                && (TIMES.contains(keys.get(lastNumber))
+                        || values.stream().skip(next).anyMatch(NUMBER_END.asMatchPredicate()));
         return mayHaveMoved ? describe(lastNumber, next) : null;
     }
 

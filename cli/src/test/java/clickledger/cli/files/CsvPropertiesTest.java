@@ -114,7 +114,8 @@ class CsvPropertiesTest {
                 // A source's escaped tabs and line breaks, and nothing else, are kept as they were written.
                 unnamed.clicks.stream()
                         .filter(click -> !readPart(clicks).contains(click))
-                        .forEach(click -> click.compute("source", (_, text) -> text.replace("\\t", "\t").replace("\\n", "\n")));
+                        .forEach(click -> click.compute(
+                                "source", (_, text) -> text.replace("\\t", "\t").replace("\\n", "\n")));
             }
             assertExactOrRefused(seed, file, clicks, unnamed);
             assertThat(named.messages.lines().filter(line -> line.contains("rows.txt:")))

@@ -502,7 +502,12 @@ class FileReadingTest {
     @ValueSource(strings = {",", ";", "\t"})
     void pathsAndJsonInASourceNeedNoDialect(String separator) throws IOException {
         List<String> sources = List.of(
-                "C:\\Users\\bob\\", "C:\\temp\\new.txt", "\\\\srv\\ads", "CORP\\tom", "{\"q\":\"a \\\"b\\\"\\n\"}", "https:\\/\\/a.example");
+                "C:\\Users\\bob\\",
+                "C:\\temp\\new.txt",
+                "\\\\srv\\ads",
+                "CORP\\tom",
+                "{\"q\":\"a \\\"b\\\"\\n\"}",
+                "https:\\/\\/a.example");
         StringBuilder rows = new StringBuilder(HEADER.replace(",", separator));
         for (String source : sources) {
             rows.append("a,1,1,1799150403000,5,".replace(",", separator))
@@ -517,7 +522,8 @@ class FileReadingTest {
 
     @Test
     void aPaddedRowsSourceMayStartWithADigitUnlessItMayEndANumber() throws IOException {
-        List<String> sources = List.of("10.0.0.1", "192.168.100.200", "2001:db8::1", "163.com", "9gag.com", "0194f6c2-77aa");
+        List<String> sources =
+                List.of("10.0.0.1", "192.168.100.200", "2001:db8::1", "163.com", "9gag.com", "0194f6c2-77aa");
         List<String> ends = List.of("000", "50 EUR", "50€", "5E+05", "000.00", "1.250.000", "1.250.000.000");
         StringBuilder rows = new StringBuilder(HEADER.strip() + ",\n");
         for (List<String> values : List.of(sources, ends)) {

@@ -8,12 +8,10 @@ import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.StoredAttempt;
-import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.NearClicks;
-import clickledger.core.clicks.verdicts.ToldVerdict;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.model.BillingCalendar;
@@ -136,18 +134,7 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     }
 
     private List<AnsweredVerdict> withText(VerdictStory verdicts, IdHistory history) {
-        Map<Long, VerdictRow> rows = history.verdictsAt(verdicts.verdicts().stream()
-                .map(told -> told.stored().position())
-                .toList());
-        List<AnsweredVerdict> answered = new ArrayList<>();
-        for (ToldVerdict told : verdicts.verdicts()) {
-            VerdictRow row = rows.get(told.stored().position());
-            if (row != null) {
-                Long clickMs = told.click() == null ? null : told.click().eventTimeMs();
-                answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status(), clickMs));
-            }
-        }
-        return answered;
+        return verdicts.withText(history.verdictsAt(verdicts.positions()));
     }
 
     /** Of the clicks that a story with no time may be about, best first: the latest, and those that verdicts name. */
