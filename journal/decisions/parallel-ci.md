@@ -48,7 +48,7 @@ The changes were not timed one by one.
 
 ## The fast tests
 
-The unit suite takes 24 minutes of CPU time. Without its eleven slowest classes it still took 9. Leaving out twelve more, and the optimising compiler,
+The unit suite takes 24 minutes of CPU time. Without eleven slow classes it still took 9. Leaving out sixteen more, and the optimising compiler,
 leaves 1,430 tests. They took 115 s on four cores, with 219 s of CPU time, once compiled.
 
 ## Two cores
