@@ -151,8 +151,7 @@ final class Doubt {
         private boolean hasAllOthersOf(List<MemberId> voters) {
             return voters.stream()
                     .allMatch(voter -> voter.equals(self)
-                            || heard.values().stream()
-                                    .anyMatch(testimony -> testimony.answersFor(voter, latest.voters())));
+                            || heard.values().stream().anyMatch(testimony -> testimony.answersFor(voter)));
         }
     }
 }

@@ -19,10 +19,10 @@ public record Testimony(MemberId witness, long term, Base end, Lead lead, List<L
     }
 
     /**
-     * A deleted log's entries live on with later voters, of whom the asker may know nothing. So a witness answers for an earlier
-     * log of its node only if that is known to be lost: by the node itself, or by voters that are swapping the one for the other.
+     * A deleted log's entries live on with later voters, of whom the asker may know nothing, and one that is being swapped out may
+     * still run elsewhere. So a witness answers for another log only if its own machine has lost that.
      */
-    boolean answersFor(MemberId voter, Voters voters) {
-        return voter.node() == witness.node() && (voters.contains(witness) || lost.contains(voter.incarnation()));
+    boolean answersFor(MemberId voter) {
+        return voter.equals(witness) || (voter.node() == witness.node() && lost.contains(voter.incarnation()));
     }
 }

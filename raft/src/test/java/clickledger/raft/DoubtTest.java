@@ -277,7 +277,7 @@ class DoubtTest {
     }
 
     @Test
-    void soDoesASuccessorThatTheLatestLogNames() {
+    void toBeNamedAsItsSuccessorIsNotEnough() {
         ledByA(3);
         Machine newC = story.newcomer(3);
         story.changeVoters(a, a, b, newC);
@@ -290,11 +290,11 @@ class DoubtTest {
             newC.call(witness -> witness.testify(question.inquiry().fence(), List.of(), question::answer));
             newC.sync();
         }
-        assertThat(b.raft().takesPart()).isTrue();
+        assertThat(b.raft().takesPart()).isFalse();
     }
 
     @Test
-    void butNoNodeForALogThatItDeleted() {
+    void noNodeAnswersForALogThatItDeleted() {
         ledByA(3);
         moveOnWithB();
 

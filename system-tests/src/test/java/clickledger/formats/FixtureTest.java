@@ -217,7 +217,7 @@ class FixtureTest {
 
     @Test
     void aChangeOfVotersThatWasKilledHalfWayEnds() throws IOException {
-        try (ManualCluster cluster = new ManualCluster(unpack("0.2.0-joint"), NOW)) {
+        try (ManualCluster cluster = startOnAWord(unpack("0.2.0-joint"))) {
             clickledger("status --wait --dir", folder).succeeded();
             // The rest needs the vote of node 3's new disk.
             cluster.local().node(2).kill();
@@ -318,19 +318,33 @@ class FixtureTest {
                 node.start(Launch.PLAIN);
             }
             // No log of an earlier release has a boot mark, and these are a bare majority.
-            for (LocalNode node : first) {
-                String word = "nodes trust " + node.id();
-                eventually()
-                        .until(() -> clickledger("status --dir", local.directory())
-                                .out()
-                                .contains(word));
-                assertThat(LocalCluster.isReady(node)).isFalse();
-            }
-            eventually().until(() -> {
-                first.forEach(node -> clickledger("nodes trust", node.id(), "--dir", local.directory()));
-                return first.stream().allMatch(LocalCluster::isReady);
-            });
+            trustAfterRefusal(local, first);
             return new ManualCluster(local, NOW);
+        });
+    }
+
+    /** The marks of 0.2.0 don't name the log that node 3 has lost, so nobody answers for it, and the others can't be proven. */
+    private static ManualCluster startOnAWord(LocalCluster local) throws IOException {
+        return killedOnFailure(local, () -> {
+            for (LocalNode node : local.nodes()) {
+                node.start(Launch.PLAIN);
+            }
+            trustAfterRefusal(local, List.of(local.node(1), local.node(2)));
+            return new ManualCluster(local, NOW);
+        });
+    }
+
+    private static void trustAfterRefusal(LocalCluster local, List<LocalNode> nodes) {
+        for (LocalNode node : nodes) {
+            String word = "nodes trust " + node.id();
+            eventually()
+                    .until(() ->
+                            clickledger("status --dir", local.directory()).out().contains(word));
+            assertThat(LocalCluster.isReady(node)).isFalse();
+        }
+        eventually().until(() -> {
+            nodes.forEach(node -> clickledger("nodes trust", node.id(), "--dir", local.directory()));
+            return nodes.stream().allMatch(LocalCluster::isReady);
         });
     }
 
