@@ -8,7 +8,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test of the right behaviour that an open bug makes fail. The test runs, and passes only while it fails for
- * that reason alone. The README's known issues describe each such bug.
+ * that reason alone. The manual's known issues describe each such bug.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
