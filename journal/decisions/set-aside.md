@@ -27,7 +27,7 @@ an ordinary drop costs a few questions, and reads no archive file. The old one h
 ## What can't be decided
 
 Nothing on the disk shows whether a log's last write was confirmed. Peers' marks would often show that a disk went back, but a delayed message looks the same, and a power cut loses them.
-So a last write is reported only beside other evidence, and is otherwise kept unlisted for 48 h, where `resend` finds it. On a real clock a tick soon follows each write, and settles it.
+So a last write is reported only if some node has found lost history, or has since voted on an operator's word, and is otherwise kept unlisted for 48 h, where `resend` finds it. On a real clock a tick soon follows each write, and settles it.
 
 That a later write proves an earlier one's commit rests on the proposer having one write in flight. It is now used only to keep and report. If pipelining breaks it, the simulation fails with false alarms, and nothing is lost.
 
@@ -44,3 +44,5 @@ Revocations and rules' voids are no longer made again. The runbook has the opera
 - "Archive files are named by their content, so those of the losing history can stay where they are." A replica deletes the rivals of a listed segment when it opens. 25 of 60 schedules failed. They are now copied first.
 - "One equal mark shows equal histories." With a manual clock that stands still, 1 of 100 schedules lost a click behind an entry that ended alike by chance. Now four entries in a row must agree, and verdict ids are compared too.
 - "Rows that are too old to compare should count as lost." About 1 in 500 ordinary schedules leaps 62 days while a retired log waits, and raised a false alarm. Such rows can change no bill, so they now count as undecided.
+- "The evidence on the holder's own node is enough." The real test of a false word lost exactly one write, and showed nothing. An extra tick in that test hid the gap until an independent check objected. The tick is gone, and nodes ask each other.
+- "A false word shows when a mark contradicts its log." That was built, and missed 1 of 4 real runs, probably because a killed node forgets its latest marks. Now any later word counts, true or false.

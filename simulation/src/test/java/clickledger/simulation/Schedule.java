@@ -13,6 +13,7 @@ import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
@@ -173,7 +174,10 @@ final class Schedule {
         return endMs;
     }
 
-    /** No fault here loses history. Only a dropped log on a bad sector needs an operator. */
+    /**
+     * No fault here loses history. Only a dropped log on a bad sector is set aside, or a last write after an operator's word.
+     * {@link MendAudit} objects if committed rows are.
+     */
     private void checkNothingIsSetAside() {
         boolean replaced =
                 scheduler.runUntil(() -> world.groups().stream().allMatch(Group::logsEndAlike), Inspector.PATIENCE_MS);
@@ -181,7 +185,8 @@ final class Schedule {
         scheduler.runFor(1000);
         List<SetAside.Item> items = new SetAsideOperator(world).list();
         scheduler.check(
-                items.stream().allMatch(item -> item.rows() == null),
+                world.nodes().stream().anyMatch(Node::wasTrusted)
+                        || items.stream().allMatch(item -> item.rows() == null),
                 LIVE_AFTER_HEALING,
                 () -> "rows are set aside though no history was lost: " + items);
     }

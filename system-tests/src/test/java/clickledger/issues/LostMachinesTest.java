@@ -152,8 +152,6 @@ class LostMachinesTest {
         putBack.start(Launch.PLAIN);
         eventually().until(() -> LocalCluster.isReady(putBack));
         cluster.store("/v1/clicks", clicks("b"));
-        // This entry shows the witness that the one before was committed.
-        cluster.setClock(NOON.plusMillis(1));
         cluster.local().kill();
 
         Files.move(putBack.directory(), folder.resolve("lost"));

@@ -40,7 +40,7 @@ final class DropFolders {
     private static final int RECORDS_FILE_BYTES = 8 << 20;
 
     /** One file of a folder's {@link #RECORDS}, which are numbered from 0. */
-    record Records(List<byte[]> records) {}
+    record Records(List<byte[]> records, long lastTerm) {}
 
     /** A history's folder. Its id is the time at which it was dropped. */
     record Drop(ShardId shard, long id, boolean isSetAside) {
@@ -85,7 +85,8 @@ final class DropFolders {
     }
 
     /** The replica may yet need what this copies. Only a file that can't be read is renamed. */
-    synchronized void write(ShardId shard, ReplacedArchive archive, List<LogPayload> commands) throws IOException {
+    synchronized void write(ShardId shard, ReplacedArchive archive, List<LogPayload> commands, long lastTerm)
+            throws IOException {
         List<Source<byte[]>> records = new ArrayList<>();
         archive.records.forEach(record -> records.add(() -> record));
         commands.forEach(command -> records.add(command::load));
@@ -109,7 +110,7 @@ final class DropFolders {
                     some.add(records.get(next).read());
                     bytes += some.getLast().length;
                 }
-                SmallFile.write(disk, path + DRAFT + "/" + RECORDS + "/" + file, FORMAT, new Records(some));
+                SmallFile.write(disk, path + DRAFT + "/" + RECORDS + "/" + file, FORMAT, new Records(some, lastTerm));
             }
             disk.rename(path + DRAFT, path);
         } finally {

@@ -48,6 +48,7 @@ final class DroppedHistory {
     private List<byte[]> cached = List.of();
     private int cachedFile = -1;
     private boolean hasDamage;
+    private long lastTerm = Long.MAX_VALUE;
     private boolean isOneLog = true;
 
     DroppedHistory(Disk disk, Drop drop, Quarantine.Replicas replicas) throws IOException {
@@ -95,6 +96,11 @@ final class DroppedHistory {
         return isOneLog;
     }
 
+    /** Of its last entry, once that has been read. It is the highest number if that is unknown. */
+    long lastTerm() {
+        return lastTerm;
+    }
+
     /** Whether a record of its log fails its checksum, which hides those behind it in the same file. */
     boolean hasDamage() {
         return hasDamage;
@@ -129,6 +135,7 @@ final class DroppedHistory {
     private Stream<Source<Optional<Span>>> readLog(String path) throws IOException {
         LogFolder.Commands found = new LogFolder(disk, path).commands();
         hasDamage = found.hasDamage();
+        lastTerm = found.lastTerm();
         return found.byIndex().values().stream().map(payload -> decoded(payload::load));
     }
 
@@ -140,7 +147,9 @@ final class DroppedHistory {
     private List<byte[]> recordsIn(int file) throws IOException {
         if (cachedFile != file) {
             String path = drop.path() + "/" + DropFolders.RECORDS + "/" + file;
-            cached = read(path, DropFolders.FORMAT, DropFolders.Records.class).records();
+            DropFolders.Records found = read(path, DropFolders.FORMAT, DropFolders.Records.class);
+            cached = found.records();
+            lastTerm = found.lastTerm();
             cachedFile = file;
         }
         return cached;

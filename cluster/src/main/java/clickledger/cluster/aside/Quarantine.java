@@ -6,6 +6,7 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
+import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -42,13 +43,15 @@ public final class Quarantine {
     private final Shards shards;
     private final Replicas replicas;
     private final DropFolders folders;
+    private final LossEvidence evidence;
     private final Map<ShardId, ShardQuarantine> byShard = new LinkedHashMap<>();
     private final CompletableFuture<Done> closed = new CompletableFuture<>();
 
-    public Quarantine(Machine machine, Shards shards, Replicas replicas) {
+    public Quarantine(Machine machine, Shards shards, Directory directory, Replicas replicas) throws IOException {
         this.machine = machine;
         this.shards = shards;
         this.replicas = replicas;
+        evidence = new LossEvidence(machine, shards, directory, replicas::historyLostAtMs);
         folders = new DropFolders(machine.data(), machine.wallClock());
     }
 
@@ -62,9 +65,10 @@ public final class Quarantine {
     }
 
     /** Keeps what a replica that stays is about to give up: perhaps a part of its archive, and the commands that follow. */
-    public Done keep(ShardId shard, ReplacedArchive archive, List<LogPayload> commands) throws IOException {
+    public Done keep(ShardId shard, ReplacedArchive archive, List<LogPayload> commands, long lastTerm)
+            throws IOException {
         if (!archive.files.isEmpty() || anyHoldsRows(shard, commands)) {
-            add(shard, () -> folders.write(shard, archive, commands));
+            add(shard, () -> folders.write(shard, archive, commands, lastTerm));
         }
         return Done.DONE;
     }
@@ -89,8 +93,14 @@ public final class Quarantine {
         return of(shard).check();
     }
 
+    /** A log of this node votes on an operator's word, which may be false. */
+    public void noteWord() {
+        evidence.noteWord();
+    }
+
     public void serve(Transport transport) {
         NodeLoop loop = machine.loop();
+        transport.serve(SetAside.ReadEvidence.class, (_, _) -> CompletableFuture.supplyAsync(evidence::own, loop));
         transport.serve(SetAside.Read.class, (_, _) -> CompletableFuture.supplyAsync(this::report, loop));
         transport.serve(
                 SetAside.Resend.class,
@@ -154,6 +164,11 @@ public final class Quarantine {
         return byShard.computeIfAbsent(
                 shard,
                 _ -> new ShardQuarantine(
-                        shard, machine, folders, replicas, new PatientLeader(machine.loop(), shards, shard, closed)));
+                        shard,
+                        machine,
+                        folders,
+                        replicas,
+                        evidence,
+                        new PatientLeader(machine.loop(), shards, shard, closed)));
     }
 }

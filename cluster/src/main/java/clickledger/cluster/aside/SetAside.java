@@ -16,6 +16,14 @@ public final class SetAside {
     @Format(value = "aside.resend", since = 3)
     public record Resend() implements Request<Report> {}
 
+    /** What nodes ask each other about an unconfirmed write. */
+    @Format(value = "aside.read-evidence", since = 3)
+    record ReadEvidence() implements Request<Evidence> {}
+
+    /** When a node last learned of lost history, and last voted on an operator's word; or 0. */
+    @Format(value = "aside.evidence", since = 3)
+    record Evidence(long lostAtMs, long wordAtMs) {}
+
     /** Deletes what was set aside under that id. */
     @Format(value = "aside.discard", since = 3)
     public record Discard(long id) implements Request<Report> {}

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *   <li>One with committed rows that the shard lacks is set aside, and so is one that can't be read. It stays until the shard has its
  *       rows, or an operator discards it.
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
- *       if the node learns of lost history. Otherwise it stays for a while, in case an operator knows better.
+ *       if there is {@link LossEvidence}. Otherwise it stays for a while, in case an operator knows better.
  * </ul>
  */
 final class ShardQuarantine {
@@ -39,9 +39,6 @@ final class ShardQuarantine {
     private static final long KEEP_UNCONFIRMED_MS = 48 * 3_600_000L;
 
     private static final int MAX_UNCONFIRMED = 16;
-
-    /** A node drops the histories of its shards one by one, each once it has caught up or copied a checkpoint. */
-    private static final long SAME_LOSS_MS = 3_600_000;
 
     private static final int READS_BEFORE_GIVING_UP = 10;
 
@@ -56,6 +53,7 @@ final class ShardQuarantine {
         @Nullable
         String problem;
 
+        long lastTerm;
         int failedReads;
 
         Case(Drop drop) {
@@ -72,6 +70,7 @@ final class ShardQuarantine {
     private final NodeLoop loop;
     private final DropFolders folders;
     private final Quarantine.Replicas replicas;
+    private final LossEvidence evidence;
     private final PatientLeader leader;
     private final NavigableMap<Long, Case> cases = new TreeMap<>();
     private CompletableFuture<Done> lastTurn = Steps.done();
@@ -84,11 +83,17 @@ final class ShardQuarantine {
     private long listedChanges;
 
     ShardQuarantine(
-            ShardId shard, Machine machine, DropFolders folders, Quarantine.Replicas replicas, PatientLeader leader) {
+            ShardId shard,
+            Machine machine,
+            DropFolders folders,
+            Quarantine.Replicas replicas,
+            LossEvidence evidence,
+            PatientLeader leader) {
         this.shard = shard;
         this.machine = machine;
         this.folders = folders;
         this.replicas = replicas;
+        this.evidence = evidence;
         this.leader = leader;
         loop = machine.loop();
     }
@@ -170,6 +175,7 @@ final class ShardQuarantine {
         if (each.missingRows == null || followsLoss(each)) {
             return setAside(each);
         }
+        evidence.askOthers();
         long newer = cases.tailMap(each.drop.id(), false).values().stream()
                 .filter(Case::isUnconfirmed)
                 .count();
@@ -178,7 +184,7 @@ final class ShardQuarantine {
     }
 
     private boolean followsLoss(Case each) {
-        return replicas.historyLostAtMs() > each.drop.id() - SAME_LOSS_MS;
+        return evidence.mayHaveLost(each.lastTerm, each.drop.id());
     }
 
     private CompletableFuture<Done> decide(Case each, MissingRows missing) {
@@ -234,6 +240,7 @@ final class ShardQuarantine {
         return loop.blocking(() -> new DroppedHistory(machine.data(), drop, replicas))
                 .thenCompose(history -> MissingRows.find(loop, history, leader))
                 .thenApply(missing -> {
+                    each.lastTerm = missing.history().lastTerm();
                     each.problem = missing.unread();
                     each.missingRows = each.problem == null ? missing.rows() : null;
                     each.failedReads += each.problem == null ? 0 : 1;

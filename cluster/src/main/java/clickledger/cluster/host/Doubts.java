@@ -91,6 +91,9 @@ public final class Doubts {
             LOG.warn("{} votes without proof that its log is current, on an operator's word", member.shard());
             member.trust();
         }
+        if (!members.isEmpty()) {
+            services.quarantine().noteWord();
+        }
         return new Report(members.stream().map(RaftMember::shard).toList());
     }
 

@@ -97,7 +97,8 @@ public final class RaftHost implements ReplicaHost {
         DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
         DiskSpace space = new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE));
         MendHistory mends = new MendHistory(machine);
-        Quarantine quarantine = new Quarantine(machine, shards, new HostedReplicas(factories, mends));
+        Quarantine quarantine =
+                new Quarantine(machine, shards, peers.directory(), new HostedReplicas(factories, mends));
         for (ShardId shard : config.spec().initialMap().allShards()) {
             quarantine.recover(shard);
         }

@@ -18,6 +18,7 @@ import clickledger.cluster.life.Event;
 import clickledger.cluster.life.Life;
 import clickledger.cluster.life.State;
 import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
@@ -221,17 +222,17 @@ final class ReplicaKeeper implements FileSource.Holder {
                     services.identity()
                             .takeDamage(shard)
                             .ifPresent(damage -> on(new Event.Repaired(damage + ", so it set its log aside")));
-                    RaftMember member = new RaftMember(
-                            shard,
-                            log,
-                            services.machine(),
-                            services.raft(),
-                            dropped -> loop.blocking(
-                                    () -> services.quarantine().keep(shard, ReplacedArchive.NONE, dropped)));
+                    RaftMember member =
+                            new RaftMember(shard, log, services.machine(), services.raft(), this::keepReplaced);
                     member.restore(checkpointBase());
                     watch = new MemberWatch(services, this, member, spread);
                     Futures.orLog(member.failure().thenAccept(cause -> on(new Event.LogFailed(Refusal.unwrap(cause)))));
                 });
+    }
+
+    private CompletableFuture<Done> keepReplaced(List<LogPayload> commands) {
+        long lastTerm = requireNonNull(watch).lineage.end().term();
+        return loop.blocking(() -> services.quarantine().keep(shard, ReplacedArchive.NONE, commands, lastTerm));
     }
 
     private CompletableFuture<?> closeLog(MemberWatch open) {

@@ -185,6 +185,7 @@ final class StartAttempt {
             return Steps.done();
         }
         List<LogPayload> entries = member.commandsFrom(ownIndex + 1);
+        long lastTerm = member.log().baseAt(member.log().lastIndex()).term();
         return loop.blocking(() -> {
             ReplacedArchive archive = new ReplacedArchive(
                     scanner,
@@ -192,7 +193,7 @@ final class StartAttempt {
                     folder.filesBeforeCopy(store),
                     next == null ? null : next.checkpoint(),
                     store);
-            return services.quarantine().keep(member.shard(), archive, entries);
+            return services.quarantine().keep(member.shard(), archive, entries, lastTerm);
         });
     }
 }

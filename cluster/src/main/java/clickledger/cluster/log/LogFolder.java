@@ -28,7 +28,7 @@ public record LogFolder(Disk disk, String path) {
     }
 
     /** The commands that can be read in a log that is closed, and need not be sound. */
-    public record Commands(SortedMap<Long, LogPayload> byIndex, boolean hasDamage) {}
+    public record Commands(SortedMap<Long, LogPayload> byIndex, boolean hasDamage, long lastTerm) {}
 
     /** Makes an empty log, in one durable step. */
     public void create(MemberId self, Base base) throws IOException {
@@ -72,6 +72,7 @@ public record LogFolder(Disk disk, String path) {
     public Commands commands() throws IOException {
         SortedMap<Long, LogPayload> commands = new TreeMap<>();
         boolean hasDamage = false;
+        long lastTerm = 0;
         for (Segment segment : segments(_ -> {})) {
             byte[] file = segment.readAll();
             SegmentScan scan = SegmentScan.of(file);
@@ -83,13 +84,14 @@ public record LogFolder(Disk disk, String path) {
                     commands.tailMap(firstIndex).clear();
                 } else if (record instanceof LogRecord.Reset) {
                     commands.clear();
-                } else if (record instanceof LogRecord.Append(long index, Entry.Command(long _, LogPayload payload))
+                } else if (record instanceof LogRecord.Append(long index, Entry.Command(long term, LogPayload payload))
                         && payload.sizeBytes() > 0) {
                     commands.put(index, payload);
+                    lastTerm = term;
                 }
             }
         }
-        return new Commands(commands, hasDamage);
+        return new Commands(commands, hasDamage, lastTerm);
     }
 
     /** Nothing if the file is missing or empty. Each segment can stand in for it. */

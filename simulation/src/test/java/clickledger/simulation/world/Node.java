@@ -52,6 +52,7 @@ public final class Node {
     private Program program;
     private Predicate<String> crashesAt;
     private boolean diskLow;
+    private boolean wasTrusted;
     private boolean scrubsSlowly;
     private boolean miscounted;
     private boolean decidesWrongly;
@@ -165,7 +166,12 @@ public final class Node {
     /** An operator's word that its disk is no old copy, for the shards that wait for one. It must be running. */
     public void trust() {
         trace("is trusted");
+        wasTrusted = true;
         var _ = receive(running -> running.transport().dispatch(id, new Doubts.Word()));
+    }
+
+    public boolean wasTrusted() {
+        return wasTrusted;
     }
 
     /** Whether a log of it has yet to be proven. */
