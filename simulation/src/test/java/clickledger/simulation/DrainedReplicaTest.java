@@ -42,6 +42,15 @@ class DrainedReplicaTest {
         new ForkSchedule(1, 1).drainTheWitness();
     }
 
+    /** About one schedule in twenty ends the losing history with a void. */
+    @Test
+    void norAVoid() {
+        Runs.all(LongStream.rangeClosed(2, 200).boxed().toList(), seed -> "seed " + seed, seed -> {
+            new ForkSchedule(seed, 1).drainTheWitness();
+            return seed;
+        });
+    }
+
     @Test
     void itGoesThoughItsDiskHasNoByteFree() {
         new ForkSchedule(1).drainTheWitness(node -> {

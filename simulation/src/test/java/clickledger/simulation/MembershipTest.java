@@ -222,8 +222,10 @@ class MembershipTest {
         Roster after = inspector.ask(ShardId.CONTROL, new RosterChange.Assign(pair[1], Roster.Duty.DRAINED));
         // A new leader of the control shard has yet to learn each shard's voters.
         Node control = world.group(ShardId.CONTROL).leaders().getFirst().node();
-        control.kill();
+        control.crash();
         control.start();
+        // The word counts only in the shards that a power cut has left waiting for one.
+        scheduler.after(4000, control::trust);
 
         List<Boolean> stuck = movesOnto(pair[0], before, after);
         await(() -> IntStream.range(0, stuck.size())

@@ -75,12 +75,11 @@ class OutvotedStateTest {
         outvote();
         leaveNoSoundCheckpointInReach();
 
-        wrong.kill();
+        wrong.crash();
         // The disk would report the step to the program that has died.
         wrong.dataDisk().onStep(_ -> {});
         wrong.dataDisk().delete(SHARD + "/outvoted");
-        wrong.start();
-        world.scheduler().runFor(20_000);
+        start(wrong);
 
         assertThat(List.of(wrong, needy))
                 .allMatch(node -> world.group(SHARD).on(node.id()).serving());
@@ -136,8 +135,14 @@ class OutvotedStateTest {
 
     private void restart(Node node) {
         node.noteWrongState();
-        node.kill();
+        node.crash();
+        start(node);
+    }
+
+    /** The word counts only where a power cut has left the node waiting for one. */
+    private void start(Node node) {
         node.start();
+        world.scheduler().after(4000, node::trust);
         world.scheduler().runFor(20_000);
     }
 

@@ -72,12 +72,13 @@ class SickNodeTest {
         Node sick = world.node(leader.id() % 3 + 1);
         Node third = world.node(sick.id() % 3 + 1);
         sick.setLateApplying(1);
-        third.kill();
+        third.crash();
         assertThat(confirmsWithin(1000)).isTrue();
         // Only the sick one has that entry, so only it can win.
         leader.crash();
         third.start();
-        scheduler.runFor(10_000);
+        new Inspector(world).trustAfterRefusal();
+        scheduler.runFor(6000);
 
         assertThat(confirmsWithin(1000)).isTrue();
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import java.util.Arrays;
 import java.util.List;
@@ -54,10 +53,9 @@ class WrongStateTest {
         run(new Case(WrongValue.CLICK_CHECKPOINT, Trigger.Role.LEADER, 40_093));
     }
 
-    /** In this seed a sound replica fetches the wrong run in place of a damaged one, and stops on reading it until a power cut. */
     @Test
-    void aWrongVerdictRunThatStopsItsReadersSpoilsNoBill() {
-        run(new Case(WrongValue.DISGUISED_VERDICT_RUN, Trigger.Role.FOLLOWER, 88_000_095), true);
+    void aWrongVerdictRunAmidFaultsSpoilsNoBill() {
+        run(new Case(WrongValue.DISGUISED_VERDICT_RUN, Trigger.Role.FOLLOWER, 88_000_095));
     }
 
     @Test
@@ -70,21 +68,14 @@ class WrongStateTest {
         run(new Case(WrongValue.DISGUISED_VERDICT_RUN, Trigger.Role.FOLLOWER, 88_000_117));
     }
 
-    private static Set<String> run(Case one) {
-        return run(one, false);
-    }
-
     /** Gives the kinds of mend that the status shows. */
-    private static Set<String> run(Case one, boolean maySpread) {
+    private static Set<String> run(Case one) {
         Trigger trigger = new Trigger(one.role(), one.seed());
         Schedule schedule = new Schedule(
                 one.seed(),
                 Setup.small(16, false, 200),
                 real -> trigger.watching(one.value().in(real, trigger)));
         World world = schedule.world();
-        if (maySpread) {
-            world.nodes().forEach(Node::noteWrongState);
-        }
         boolean amidFaults = one.seed() % 2 == 1;
         if (amidFaults) {
             schedule.faults().start();
@@ -108,9 +99,7 @@ class WrongStateTest {
         long endMs = schedule.sealAll();
         world.scheduler().runFor(20_000);
         schedule.auditEnd(endMs);
-        if (!maySpread) {
-            new MendAudit(new Inspector(world)).runBeside(trigger.victim());
-        }
+        new MendAudit(new Inspector(world)).runBeside(trigger.victim());
         // A crash may take the wrong value away unseen, and a lost disk the record of its mend.
         if (amidFaults && (trigger.victim() == null || trigger.victimStartedAgain())) {
             return Set.of("amid faults");

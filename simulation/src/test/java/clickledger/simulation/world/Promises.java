@@ -188,7 +188,10 @@ public final class Promises {
         Set<Integer> witnesses = new HashSet<>();
         for (Node fellow : fellows(group)) {
             if (fellow.program().isEmpty()) {
-                // It may never have run, and its disk would report the sync to a program that has died.
+                // Its disk would report the sync to a program that has died.
+                fellow.configDisk().onStep(_ -> {});
+            }
+            if (!fellow.configDisk().exists(MarkFile.PEERS)) {
                 continue;
             }
             fellow.configDisk().sync(MarkFile.PEERS);
