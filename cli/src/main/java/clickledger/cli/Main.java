@@ -13,6 +13,7 @@ import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
+import clickledger.cli.billing.SpendCommand;
 import clickledger.cli.files.ImportCommand;
 import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
             InvoiceCommand.class,
             ExplainCommand.class,
             FeedCommand.class,
+            SpendCommand.class,
             ClicksCommand.class,
             ImportCommand.class,
             VoidCommand.class,

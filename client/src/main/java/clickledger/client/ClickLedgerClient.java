@@ -10,6 +10,7 @@ import clickledger.client.http.Response;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -158,6 +159,11 @@ public final class ClickLedgerClient implements AutoCloseable {
             return null;
         }
         return get(path + (path.contains("?") ? "&" : "?") + "cursor=" + URLEncoder.encode(cursor, UTF_8));
+    }
+
+    /** A follower of each ad's spend on a day of the billing zone. It has read nothing yet. */
+    public SpendFollower spend(LocalDate day) {
+        return new SpendFollower(this, day);
     }
 
     /** Posts a map, a record or a JSON tree. It is not repeated once it may have taken effect. */

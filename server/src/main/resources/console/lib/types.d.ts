@@ -1,6 +1,6 @@
 /** The answers of the HTTP API, as `exact-json.js` reads them: ids and times are strings, and money is a bigint. */
 declare namespace Api {
-  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "operator";
+  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "operator";
   type PeriodState = "open" | "closing" | "sealed";
   type Step = "minute" | "hour" | "day";
   type Reason = "on_time" | "late" | "fraud" | "reinstated" | "recount";

@@ -6,8 +6,10 @@ import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.SaveCheckpoint;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -44,8 +46,9 @@ final class FormatSamples {
                     .map(this::shapeOf)
                     .collect(joining(", ", "{", "}"));
         } else if (raw.isEnum()) {
-            return Arrays.stream(raw.getEnumConstants())
-                    .map(value -> ((Enum<?>) value).name())
+            return Arrays.stream(raw.getFields())
+                    .filter(field -> field.isEnumConstant() && has(field))
+                    .map(Field::getName)
                     .collect(joining("|"));
         }
         return raw == Integer.class ? "int" : raw.getSimpleName().toLowerCase(Locale.ROOT);
@@ -108,8 +111,8 @@ final class FormatSamples {
         return canonical.newInstance(values.toArray());
     }
 
-    private boolean has(RecordComponent component) {
-        Since since = component.getAnnotation(Since.class);
+    private boolean has(AnnotatedElement part) {
+        Since since = part.getAnnotation(Since.class);
         return since == null || since.value() <= version;
     }
 

@@ -2,7 +2,6 @@ package clickledger.cli.billing;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
-import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.billing.FeedCursor;
 import java.io.IOException;
@@ -32,14 +31,17 @@ public final class FeedCommand implements Callable<Integer> {
     @Option(names = "--follow", description = "Keep waiting for more.")
     private boolean follow;
 
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Begin a new file with the entries recorded from this time on.")
+    private @Nullable String since;
+
     @Mixin
     private ClusterOptions cluster;
 
     @Mixin
     private Output output;
-
-    /** Until then no failure is waited out, so that a wrong address shows at once. */
-    private boolean hasHadPage;
 
     record CaughtUp(long entries, String watermark) {}
 
@@ -47,45 +49,30 @@ public final class FeedCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (ClickLedgerClient client = Downloads.open(cluster);
                 FeedFile file = FeedFile.open(path, cursor -> pageAfter(client, cursor))) {
-            catchUp(client, file);
+            Outages outages = new Outages(follow, output);
+            catchUp(client, file, outages);
             while (follow) {
                 Thread.sleep(PAUSE);
-                catchUp(client, file);
+                catchUp(client, file, outages);
             }
         }
         return 0;
     }
 
-    private static JsonNode pageAfter(ClickLedgerClient client, @Nullable String cursor) {
+    private JsonNode pageAfter(ClickLedgerClient client, @Nullable String cursor) {
         return client.get(QueryString.of("/v1/feed")
                 .with("limit", PAGE_ENTRIES)
+                .with("since", since)
                 .with("cursor", cursor == null ? null : FeedCursor.shortened(cursor))
                 .text());
     }
 
-    private JsonNode nextPage(ClickLedgerClient client, FeedFile file) throws InterruptedException {
-        for (boolean isFirstTry = true; ; isFirstTry = false) {
-            try {
-                JsonNode page = pageAfter(client, file.cursor());
-                hasHadPage = true;
-                return page;
-            } catch (ApiException failure) {
-                if (!follow || !hasHadPage || !failure.isTemporary()) {
-                    throw failure;
-                }
-                if (isFirstTry) {
-                    output.progress("waiting for the cluster: %s", String.valueOf(failure.getMessage()));
-                }
-                Thread.sleep(PAUSE);
-            }
-        }
-    }
-
-    private void catchUp(ClickLedgerClient client, FeedFile file) throws IOException, InterruptedException {
+    private void catchUp(ClickLedgerClient client, FeedFile file, Outages outages)
+            throws IOException, InterruptedException {
         long entries = 0;
         JsonNode page;
         do {
-            page = nextPage(client, file);
+            page = outages.outlast(() -> pageAfter(client, file.cursor()));
             file.append(page);
             entries += page.get("entries").size();
         } while (!page.get("caught_up").booleanValue());

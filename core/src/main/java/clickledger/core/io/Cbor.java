@@ -3,16 +3,23 @@ package clickledger.core.io;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
@@ -22,6 +29,7 @@ import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** Teaches Jackson the rules of {@link Wire}. */
@@ -34,6 +42,7 @@ final class Cbor {
             .disable(SerializationFeature.WRAP_EXCEPTIONS)
             .annotationIntrospector(new Components())
             .addModule(new SimpleModule()
+                    .setSerializerModifier(new AddedConstants())
                     .addSerializer(byte[].class, new BytesWriter())
                     .addDeserializer(byte[].class, new BytesReader()))
             .build();
@@ -130,6 +139,31 @@ final class Cbor {
         public void serialize(Object value, JsonGenerator cbor, SerializationContext context) {
             Output.of(context).needs(since);
             context.writeValue(cbor, value);
+        }
+    }
+
+    /** Gives an enum that has gained constants a writer which knows their versions. */
+    private static final class AddedConstants extends ValueSerializerModifier {
+        @Override
+        public ValueSerializer<?> modifyEnumSerializer(
+                SerializationConfig config,
+                JavaType type,
+                BeanDescription.Supplier description,
+                ValueSerializer<?> plain) {
+            Map<String, Integer> versions = Arrays.stream(type.getRawClass().getFields())
+                    .filter(constant -> constant.isAnnotationPresent(Since.class))
+                    .collect(Collectors.toMap(
+                            Field::getName,
+                            constant -> constant.getAnnotation(Since.class).value()));
+            return versions.isEmpty()
+                    ? plain
+                    : new ValueSerializer<Enum<?>>() {
+                        @Override
+                        public void serialize(Enum<?> constant, JsonGenerator cbor, SerializationContext context) {
+                            Output.of(context).needs(versions.getOrDefault(constant.name(), 1));
+                            cbor.writeString(constant.name());
+                        }
+                    };
         }
     }
 

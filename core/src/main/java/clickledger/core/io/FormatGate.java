@@ -19,6 +19,12 @@ public enum FormatGate {
     /** Only a cluster that was created with it has an admin folder which knows whether it was founded. */
     FOUNDING_BY_COMMAND(3),
 
+    // Reads of the ledger
+    /** The read of a day's spend, and the role for it. */
+    SPEND(3),
+    /** The feed may begin at a time. */
+    FEED_SINCE(3),
+
     // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
     VOID_STATES(3),

@@ -64,6 +64,13 @@ public final class EntryReads {
         }
     }
 
+    /** Finds the place in the feed before the first entry that was recorded at or after a time, or else its end. */
+    @Format(value = "ledger.find-feed-start", since = 3)
+    public record FindFeedStart(long sinceMs) implements Request<FeedStart> {}
+
+    @Format(value = "ledger.feed-start", since = 3)
+    public record FeedStart(String cursor) {}
+
     /** One revision of a window, or {@code NOT_FOUND}. */
     @Format("ledger.read-entry")
     public record ReadEntry(long advertiserId, long adId, int minute, long revision) implements Request<FoundEntry> {}

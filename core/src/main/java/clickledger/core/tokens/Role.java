@@ -1,5 +1,7 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.Since;
+
 /** What a token may do. */
 public enum Role {
     /** Sends clicks, and reads nothing. */
@@ -10,6 +12,9 @@ public enum Role {
     FRAUD,
     /** Reads periods, invoices, clicks, counts and ledgers. */
     FINANCE,
+    /** Reads each ad's spend by day, as an ad server must. */
+    @Since(3)
+    SPEND,
     /** May do everything, since it can create any token. */
     OPERATOR
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.Stored;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -92,6 +94,16 @@ class WireTest {
         assertRefused(point(nullNumber), "null");
         byte[] whole = Wire.encode(point);
         assertRefused(Arrays.copyOf(whole, whole.length + 1), "Trailing");
+    }
+
+    @Test
+    void anAddedConstantRaisesTheVersionOnlyOfRecordsThatHoldIt() {
+        for (Role role : Role.values()) {
+            Object value = new TokenRequests.Create("name", role, null, "hash", "admin");
+            assertThat(Header.read(Wire.encode(value), 0))
+                    .isEqualTo(new Header("tokens.create", role == Role.SPEND ? 3 : 1));
+            assertThat(Wire.decode(Wire.encode(value), Object.class)).isEqualTo(value);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package clickledger.server.billing;
 
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.ByShard;
@@ -7,9 +8,12 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerRoutes.Entry;
 import clickledger.server.http.Call;
+import clickledger.server.http.Gzip;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
+import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,16 +45,38 @@ public final class FeedRoute {
         return Route.get("/v1/feed", "Every ledger entry exactly once, from where a cursor left off")
                 .audited()
                 .allow(Role.FINANCE)
+                .query(Parameter.optional(
+                        "since", "With no cursor, begin with the entries recorded from this time on."))
                 .paged()
-                .json(Feed.class, this::feed);
+                .to(
+                        Feed.class,
+                        call -> start(call)
+                                .thenCompose(cursor -> feed(call, cursor))
+                                .thenApplyAsync(feed -> Gzip.ifAccepted(call, Reply.json(feed)), RenderPool.EXECUTOR));
     }
 
-    private CompletableFuture<Feed> feed(Call call) {
+    private CompletableFuture<FeedCursor> start(Call call) {
+        String cursor = call.optionalText("cursor");
+        Long sinceMs = call.optionalTimeMs("since");
+        if (cursor != null) {
+            return CompletableFuture.completedFuture(FeedCursor.of(cursor));
+        }
+        if (sinceMs != null && !node.allows(FormatGate.FEED_SINCE)) {
+            throw Problem.conflict("the feed takes no since until the upgrade is finished");
+        }
+        ByShard<CompletableFuture<String>> places = ByShard.of(
+                node.shardMap().ledgerShards(),
+                shard -> sinceMs == null
+                        ? CompletableFuture.completedFuture("")
+                        : node.forCall(call)
+                                .ask(shard, new EntryReads.FindFeedStart(sinceMs))
+                                .thenApply(EntryReads.FeedStart::cursor));
+        return CompletableFuture.allOf(places.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new FeedCursor(node.spec().clusterId(), 0, places.map(CompletableFuture::join)));
+    }
+
+    private CompletableFuture<Feed> feed(Call call, FeedCursor cursor) {
         List<ShardId> shards = node.shardMap().ledgerShards();
-        String text = call.optionalText("cursor");
-        FeedCursor cursor = text != null
-                ? FeedCursor.of(text)
-                : new FeedCursor(node.spec().clusterId(), 0, ByShard.of(shards, _ -> ""));
         // A restored cluster has a new identity, and may number its later entries differently.
         if (!node.spec().clusterId().equals(cursor.clusterId())
                 || !cursor.places().shards(ShardId.Kind.LEDGER).equals(shards)) {

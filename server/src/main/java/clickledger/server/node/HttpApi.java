@@ -20,6 +20,7 @@ import clickledger.server.billing.FeedRoute;
 import clickledger.server.billing.InvoiceRoutes;
 import clickledger.server.billing.PeriodRoutes;
 import clickledger.server.billing.SealCache;
+import clickledger.server.billing.SpendRoute;
 import clickledger.server.counts.CountDownloads;
 import clickledger.server.counts.CountRoutes;
 import clickledger.server.counts.LedgerRoutes;
@@ -114,6 +115,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new BillingRoutes(node, seals).routes());
         routes.addAll(new CountDownloads(node).routes());
         routes.add(new FeedRoute(node).route());
+        routes.add(new SpendRoute(node).route());
         routes.addAll(new ExplainRoutes(node, seals).routes());
         routes.addAll(new RawClickRoutes(node).routes());
         routes.addAll(new RuleRoutes(node, seals).routes());

@@ -12,6 +12,7 @@ import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.replica.Request;
@@ -27,7 +28,8 @@ import java.util.function.Supplier;
 
 /**
  * Times one ledger replica on one thread and a real disk: {@code LedgerBenchmark DIRECTORY write}, or {@code DIRECTORY
- * read ROWS_PER_PUBLISH} for reads over a day of history. Its traffic is one shard's third of Lanternfield's.
+ * read ROWS_PER_PUBLISH} for reads over a day of history, or {@code DIRECTORY spend PUBLISHES} for a day's spend.
+ * Its traffic is one shard's third of Lanternfield's.
  */
 public final class LedgerBenchmark {
     private static final long START_MS = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
@@ -67,6 +69,8 @@ public final class LedgerBenchmark {
             for (Traffic traffic : Traffic.values()) {
                 new LedgerBenchmark(files).write(traffic, 32, 900_000, 1000);
             }
+        } else if (args[1].equals("spend")) {
+            new LedgerBenchmark(files).spend(Integer.parseInt(args[2]));
         } else {
             LedgerBenchmark day = new LedgerBenchmark(files);
             day.write(Traffic.ONE_WIDE_ADVERTISER, 8640, Integer.parseInt(args[2]), 10_000);
@@ -189,6 +193,31 @@ public final class LedgerBenchmark {
                 1000,
                 () -> new EntryReads.ReadEntries(advertiserOf(zipf(ADS)), null, day, null, Page.first(1000)));
         time("10,000 entries of the feed", 50, () -> new EntryReads.ReadFeed(Page.first(10_000)));
+    }
+
+    private void spend(int publishes) {
+        write(Traffic.FLAT, publishes, 400_000, 23 * HOUR_MS / publishes);
+        SpendReads.Place place = followSpend("snapshot, first", SpendReads.Place.START);
+        for (int round = 0; round < 3; round++) {
+            followSpend("snapshot, again", SpendReads.Place.START);
+            send(Traffic.FLAT, 200_000, false);
+            send(Traffic.FLAT, 200_000, true);
+            place = followSpend("after a publish", place);
+        }
+    }
+
+    private SpendReads.Place followSpend(String name, SpendReads.Place from) {
+        long beforeNs = cpuNs();
+        SpendReads.Place place = from;
+        long ads = 0;
+        SpendReads.Spend page;
+        do {
+            page = shard.call(new SpendReads.ReadSpend(shard.spec().calendar().periodOf(START_MS), place, 3334));
+            place = page.next(place);
+            ads += page.ads().size();
+        } while (!page.caughtUp());
+        System.out.printf("%-20s %,d ads in %,d CPU ms%n", name, ads, (cpuNs() - beforeNs) / 1_000_000);
+        return place;
     }
 
     private Request<?> countsOf(long rank, TimeRange range) {

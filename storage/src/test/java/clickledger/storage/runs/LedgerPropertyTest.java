@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,10 @@ class LedgerPropertyTest {
         for (int source = 0; source < SOURCES; source++) {
             sources.add(new RandomSource(spec, random));
         }
+        Random paging = new Random(seed);
+        List<SpendChecks> days = IntStream.range(openPeriod - 1, openPeriod + 4)
+                .mapToObj(day -> new SpendChecks(shard, model, day))
+                .toList();
         for (int step = 0; step < STEPS; step++) {
             nowMs +=
                     random.nextInt(6) == 0 ? random.nextInt(8 * 3_600_000) : random.nextInt(3) * random.nextInt(90_000);
@@ -77,9 +82,12 @@ class LedgerPropertyTest {
             }
             checkReads();
             readFeed(1 + random.nextInt(200));
+            days.forEach(day -> day.follow(paging.nextInt(paging.nextInt(10) == 0 ? 500 : 8), 1 + paging.nextInt(9)));
         }
+        assertThat(days).allMatch(day -> day.follow(100_000, 3));
         assertThat(openPeriod).as("periods were closed").isGreaterThan(spec.firstPeriod() + 1);
         checkFeed();
+        checkFeedSince();
         checkLookUps();
         checkFollowerWritesTheSameFiles();
     }
@@ -235,6 +243,17 @@ class LedgerPropertyTest {
                             Math.min(total.clicks(), total.voided()),
                             total.costMicros().signum()))
                     .isNotNegative();
+        }
+    }
+
+    private void checkFeedSince() {
+        long middleMs = model.entries.get(model.entries.size() / 2).recordedAtMs();
+        for (long sinceMs : new long[] {0, middleMs, middleMs + 1, Long.MAX_VALUE}) {
+            String start = shard.call(new EntryReads.FindFeedStart(sinceMs)).cursor();
+            assertThat(shard.call(new EntryReads.ReadFeed(new Page(1_000_000, start))).entries().stream()
+                            .sorted(LedgerModel.KEY_ORDER)
+                            .toList())
+                    .isEqualTo(model.where(entry -> entry.recordedAtMs() >= sinceMs));
         }
     }
 

@@ -25,7 +25,7 @@ class ManyRunsTest {
     private static final long START_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
     private static final int RUNS = 400;
     private static final long RUN_MS = 12 * 3_600_000;
-    private static final LedgerLimits NO_MERGES = new LedgerLimits(4096, 200, 64, 2048, 1, 16, 1, 1, 4);
+    private static final LedgerLimits NO_MERGES = new LedgerLimits(4096, 200, 64, 2048, 1, 16, 1, 1, 4, 1000, 8);
 
     private final TestShard shard = new TestShard(TestShard.spec("America/New_York", START_MS, 1, true), NO_MERGES);
     private final LedgerModel model = new LedgerModel();

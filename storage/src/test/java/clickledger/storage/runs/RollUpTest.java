@@ -22,7 +22,7 @@ class RollUpTest {
         LedgerModel model = new LedgerModel();
         TestShard shard = new TestShard(
                 TestShard.spec("Asia/Kolkata", START_MS, 1, true),
-                new LedgerLimits(1 << 20, 1 << 20, 1 << 10, 1 << 20, 2, 100, 1_000_000, 1000, 1 << 20));
+                new LedgerLimits(1 << 20, 1 << 20, 1 << 10, 1 << 20, 2, 100, 1_000_000, 1000, 1 << 20, 1000, 8));
         for (int publish = 1; publish <= 43; publish++) {
             List<Delta> deltas = new ArrayList<>();
             for (int i = 0; i < 2000; i++) {

@@ -79,6 +79,11 @@ public final class EntryQueries {
         return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
     }
 
+    public static EntryReads.FeedStart feedStart(View view, long sinceMs) {
+        long done = firstPublish(view, 1, number -> view.runOf(number).recordedAtMs(number) >= sinceMs) - 1;
+        return new EntryReads.FeedStart(FEED_CURSORS.encode(done, done, 0, 0, 0, 0));
+    }
+
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {
         List<RunSummary> holders = view.runs(run -> holds(run, done, sliceEnd)).stream()
                 .map(Run::summary)

@@ -13,6 +13,8 @@ package clickledger.core.ledger.shard;
  * @param runEntries the most that a merge may give a run
  * @param runPublishes likewise
  * @param heldAds the most ads of one advertiser whose sums a ranking or an invoice holds; more are streamed
+ * @param spendAds the most ads whose spend is held, over all days, at about 90 bytes each
+ * @param spendStepRows how many entries one read of spend sums, before it lets others in
  */
 public record LedgerLimits(
         long pendingBytes,
@@ -23,19 +25,31 @@ public record LedgerLimits(
         int checkpointCommands,
         long runEntries,
         long runPublishes,
-        int heldAds) {
+        int heldAds,
+        int spendAds,
+        int spendStepRows) {
     private static final long AMPLE_HEAP_BYTES = 2L << 30;
+    private static final int HEAP_BYTES_PER_SPEND_AD = 512;
 
     public static final LedgerLimits DEFAULT = forHeap(AMPLE_HEAP_BYTES);
 
     /** For tests and simulations: a few batches reach every limit. */
-    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4);
+    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4, 1000, 8);
 
     /** A small heap costs more publishes, and slower rankings of the largest advertisers. */
     public static LedgerLimits forHeap(long heapBytes) {
         double share = Math.min(1, (double) heapBytes / AMPLE_HEAP_BYTES);
         return new LedgerLimits(
-                64 << 20, (int) (900_000 * share), 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, (int)
-                        (300_000 * share));
+                64 << 20,
+                (int) (900_000 * share),
+                512 << 10,
+                12 << 20,
+                16,
+                1000,
+                100_000_000,
+                100_000,
+                (int) (300_000 * share),
+                Math.clamp(heapBytes / HEAP_BYTES_PER_SPEND_AD, 1, 1 << 28),
+                1_000_000);
     }
 }

@@ -4,6 +4,7 @@ import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
@@ -11,6 +12,7 @@ import clickledger.core.ledger.read.PeriodExport;
 import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.PriorChanges;
 import clickledger.core.ledger.read.View;
+import clickledger.core.ledger.spend.SpendCache;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Done;
@@ -35,6 +37,7 @@ final class ReadHandler {
     private final LedgerWriter writer;
     private final FairQueue queries;
     private final Rankings rankings;
+    private final SpendCache spend;
     private RecentAnswers recent = new RecentAnswers();
 
     /** Present while it leads. */
@@ -45,7 +48,9 @@ final class ReadHandler {
         this.positions = positions;
         this.writer = writer;
         queries = new FairQueue(context.loop(), TURNS);
+        spend = new SpendCache(context.spec().calendar(), limits.spendAds(), limits.spendStepRows());
         writer.runSet().onNewView(() -> {
+            spend.forgetUnread(context.loop().elapsedMs());
             if (shown != null) {
                 shown.offer();
             }
@@ -60,6 +65,8 @@ final class ReadHandler {
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
+            case EntryReads.FindFeedStart find -> query(caller, view -> EntryQueries.feedStart(view, find.sinceMs()));
+            case SpendReads.ReadSpend read -> spend(caller, read);
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
             case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));
             case EntryReads.ReadEntriesAt read -> query(caller, view -> EntryQueries.entriesAt(view, read));
@@ -153,6 +160,11 @@ final class ReadHandler {
                 new Query<>(caller, read),
                 () -> rankings.read(caller, lease, read),
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
+    }
+
+    private CompletableFuture<SpendReads.Spend> spend(String caller, SpendReads.ReadSpend read) {
+        long nowMs = context.loop().elapsedMs();
+        return query(caller, view -> spend.read(view, read, nowMs));
     }
 
     private <T> CompletableFuture<T> query(String caller, Function<View, T> read) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin.auth;
 
 import clickledger.core.io.Cursors;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
@@ -111,6 +112,9 @@ public final class TokenRoutes {
             throw Problem.conflict("the name admin is that of the token that creation made");
         }
         Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
+        if (role == Role.SPEND && !node.allows(FormatGate.SPEND)) {
+            throw Problem.conflict("no token can have the role spend until the upgrade is finished");
+        }
         if ((role == Role.ADVERTISER) != (wanted.advertiserId() != null)) {
             throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");
         }

@@ -48,13 +48,14 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/counts.csv: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ads.csv: advertiser fraud finance operator
             GET /v1/feed: finance operator
+            GET /v1/spend: finance spend operator
             GET /v1/periods/{period}/invoices/{advertiser}/lines/{ad}/{service_period}: advertiser finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
             GET /v1/explain: fraud finance operator
-            GET /v1/status: ingest advertiser fraud finance operator
-            GET /v1/zone: ingest advertiser fraud finance operator
-            GET /v1/whoami: ingest advertiser fraud finance operator
+            GET /v1/status: ingest advertiser fraud finance spend operator
+            GET /v1/zone: ingest advertiser fraud finance spend operator
+            GET /v1/whoami: ingest advertiser fraud finance spend operator
             POST /v1/clock: operator
             GET /v1/clock: operator
             POST /v1/clock/confirm: operator

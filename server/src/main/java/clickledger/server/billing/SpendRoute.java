@@ -1,0 +1,159 @@
+package clickledger.server.billing;
+
+import clickledger.core.io.Cursors;
+import clickledger.core.io.FormatGate;
+import clickledger.core.ledger.SpendReads;
+import clickledger.core.ledger.SpendReads.Place;
+import clickledger.core.ledger.SpendReads.ReadSpend;
+import clickledger.core.ledger.SpendReads.Spend;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ByShard;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Call;
+import clickledger.server.http.Gzip;
+import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Each ad's running total for a day. A page asks all ledger shards at once, and its cursor holds a place in each. */
+public final class SpendRoute {
+    /** Such places are long, so only this many shards are left within a publish. */
+    private static final int MAX_WITHIN_PUBLISHES = 16;
+
+    /** How long a request helps a shard to sum the day, before it answers with what the others have. */
+    private static final Duration SUMMING = Duration.ofSeconds(1);
+
+    private final NodeServices node;
+
+    /**
+     * A page of totals.
+     *
+     * @param nextCursor never null, since a day can always change
+     * @param watermark null unless caught up; then this page and the earlier ones hold every change stamped before it
+     */
+    record SpendPage(
+            List<AdSpend> ads,
+            String nextCursor,
+            boolean caughtUp,
+            @Nullable Instant watermark) {}
+
+    record AdSpend(Id advertiserId, Id adId, long clicks, long voided, BigInteger costMicros) {
+        static AdSpend of(SpendReads.AdSpend ad) {
+            return new AdSpend(
+                    new Id(ad.place().advertiserId()),
+                    new Id(ad.place().adId()),
+                    ad.total().clicks(),
+                    ad.total().voided(),
+                    ad.total().costMicros());
+        }
+    }
+
+    public SpendRoute(NodeServices node) {
+        this.node = node;
+    }
+
+    public Route route() {
+        return Route.get("/v1/spend", "A day's running total of each ad that has changed since the cursor, or of all")
+                .audited()
+                .allow(Role.SPEND, Role.FINANCE)
+                .query(Parameter.required("day", "The day of the clicks in the billing zone, such as 2027-01-05."))
+                .paged()
+                .to(SpendPage.class, this::spend);
+    }
+
+    private CompletableFuture<Reply> spend(Call call) {
+        int day = call.period("day");
+        int limit = call.limit();
+        ByShard<Place> places = places(call, day);
+        if (!node.allows(FormatGate.SPEND)) {
+            throw Problem.conflict("spend can't be read until the upgrade is finished");
+        }
+        List<ShardId> shards = places.shards(ShardId.Kind.LEDGER);
+        int behind =
+                (int) places.values().stream().filter(Place::isWithinPublish).count();
+        long startNs = System.nanoTime();
+        ByShard<CompletableFuture<Spend>> answers = ByShard.of(shards, shard -> {
+            Place place = places.get(shard);
+            int share = Math.ceilDiv(limit, place.isWithinPublish() ? behind : shards.size());
+            return ask(node.forCall(call), shard, new ReadSpend(day, place, share), startNs);
+        });
+        return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> Gzip.ifAccepted(
+                                call, Reply.json(page(day, places, answers.map(CompletableFuture::join), limit))),
+                        RenderPool.EXECUTOR);
+    }
+
+    private ByShard<Place> places(Call call, int day) {
+        List<ShardId> shards = node.shardMap().ledgerShards();
+        SpendCursor cursor = call.cursor(SpendCursor.class);
+        if (cursor == null) {
+            return ByShard.of(shards, _ -> Place.START);
+        }
+        ByShard<Place> places = cursor.places();
+        // A restored cluster has a new identity, and may number its later publishes differently.
+        if (!cursor.clusterId().equals(node.spec().clusterId())
+                || !places.shards(ShardId.Kind.LEDGER).equals(shards)) {
+            throw Problem.invalid("cursor is from another cluster; start again without it");
+        }
+        if (cursor.day() != day) {
+            throw Problem.invalid(
+                    "cursor is for the day " + BillingCalendar.name(cursor.day()) + "; start a new day without it");
+        }
+        return places;
+    }
+
+    private static CompletableFuture<Spend> ask(NodeServices node, ShardId shard, ReadSpend read, long startNs) {
+        return node.ask(shard, read)
+                .thenComposeAsync(
+                        spend -> spend.equals(Spend.UNFINISHED) && System.nanoTime() - startNs < SUMMING.toNanos()
+                                ? ask(node, shard, read, startNs)
+                                : CompletableFuture.completedFuture(spend),
+                        RenderPool.EXECUTOR);
+    }
+
+    private SpendPage page(int day, ByShard<Place> places, ByShard<Spend> answers, int limit) {
+        List<AdSpend> ads = new ArrayList<>();
+        List<Place> next = new ArrayList<>(places.values());
+        boolean caughtUp = true;
+        for (ShardId shard : inTurn(places)) {
+            Place place = places.get(shard);
+            Spend taken = answers.get(shard).cutTo(limit - ads.size());
+            if (!place.isWithinPublish()
+                    && taken.next(place).isWithinPublish()
+                    && next.stream().filter(Place::isWithinPublish).count() >= MAX_WITHIN_PUBLISHES) {
+                taken = taken.cutTo(0);
+            }
+            taken.ads().forEach(ad -> ads.add(AdSpend.of(ad)));
+            next.set(shard.index(), taken.next(place));
+            caughtUp &= taken.caughtUp();
+        }
+        long watermarkMs =
+                answers.values().stream().mapToLong(Spend::watermarkMs).min().orElseThrow();
+        String cursor =
+                Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next)));
+        return new SpendPage(ads, cursor, caughtUp, caughtUp ? Instant.ofEpochMilli(watermarkMs) : null);
+    }
+
+    /** Another shard comes first from page to page, so that a busy one starves no other. */
+    private static List<ShardId> inTurn(ByShard<Place> places) {
+        List<ShardId> shards = new ArrayList<>(places.shards(ShardId.Kind.LEDGER));
+        Collections.rotate(shards, ThreadLocalRandom.current().nextInt(shards.size()));
+        return shards;
+    }
+}
