@@ -18,6 +18,7 @@
     <module>cli</module>
     <module>bench</module>
     <module>release</module>
+    <module>kafka</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>

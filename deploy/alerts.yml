@@ -68,6 +68,17 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the attempts are rejected, and will not be billed."
           runbook: docs/runbooks.md#mostclicksrejected
 
+      # A backlog's oldest items are rejected within seconds, and may be a tiny part of it.
+      - alert: ItemsTooOld
+        expr: |
+          sum by (job) (increase(clickledger_gateway_attempts_total{result="too_old"}[10m]))
+            > sum by (job) (increase(clickledger_gateway_attempts_total{result="too_old"}[1h])) / 2
+          or sum by (job) (increase(clickledger_gateway_verdicts_total{result="too_old"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clicks or verdicts have begun to come too late to count."
+          runbook: docs/runbooks.md#itemstooold
+
       - alert: NodeDown
         expr: up{job=~"clickledger.*"} == 0
         for: 2m

@@ -130,6 +130,18 @@ tests:
       - {series: 'clickledger_shard_serving_voters{shard="s", instance="new"}', values: _x5 4x9 3x45}
     alert_rule_test:
       - {alertname: ShardLacksReplicas, eval_time: 45m, exp_alerts: []}
+  - name: a few items that are too old are noticed in a large backlog
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_gateway_attempts_total{job="a", result="accepted"}', values: 0x24 0+9000000x5}
+      - {series: 'clickledger_gateway_attempts_total{job="a", result="too_old"}', values: 0x25 1x4}
+      - {series: 'clickledger_gateway_verdicts_total{job="b", result="too_old"}', values: 0x25 1x4}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="ticket"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ItemsTooOld", job="a"}', value: 1}
+          - {labels: '{alertname="ItemsTooOld", job="b"}', value: 1}
   - name: a healthy second cluster hides nothing
     interval: 1m
     input_series:

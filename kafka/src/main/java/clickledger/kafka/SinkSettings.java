@@ -1,0 +1,136 @@
+package clickledger.kafka;
+
+import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
+import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
+import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+import static org.apache.kafka.common.config.ConfigDef.Type.INT;
+import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
+import static org.apache.kafka.common.config.ConfigDef.Type.PASSWORD;
+import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
+
+import clickledger.client.Batch;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.ClientOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.ConfigValue;
+
+/** A connector's settings, and what may be wrong with them. */
+final class SinkSettings extends AbstractConfig {
+    private static final String PREFIX = "clickledger.";
+    private static final String URLS = PREFIX + "urls";
+    private static final String TOKEN = PREFIX + "token";
+    private static final String CA_FILE = PREFIX + "ca.file";
+    private static final String KIND = PREFIX + "kind";
+    private static final String FIELDS = PREFIX + "fields";
+    private static final String TIMEOUT_MS = PREFIX + "timeout.ms";
+    private static final String TOLERANCE = "errors.tolerance";
+    private static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
+
+    private SinkSettings(Map<String, String> given) {
+        super(definition(), given, false);
+    }
+
+    static SinkSettings of(Map<String, String> given) {
+        List<String> errors = validate(given).stream()
+                .flatMap(value -> value.errorMessages().stream())
+                .toList();
+        if (!errors.isEmpty()) {
+            throw new ConfigException(String.join("; ", errors));
+        }
+        return new SinkSettings(given);
+    }
+
+    static ConfigDef definition() {
+        return new ConfigDef()
+                .define(URLS, LIST, NO_DEFAULT_VALUE, HIGH, "The nodes' URLs.")
+                .define(TOKEN, PASSWORD, NO_DEFAULT_VALUE, HIGH, "An ingest token, or a fraud token for verdicts.")
+                .define(CA_FILE, STRING, "", HIGH, "A PEM file to trust, in place of the JVM's authorities.")
+                .define(KIND, STRING, "clicks", ValidString.in("clicks", "verdicts"), HIGH, "What the records are.")
+                .define(
+                        FIELDS,
+                        LIST,
+                        "",
+                        HIGH,
+                        "Fields that the records name otherwise, as in click_id=id,ad_id=/ad/id.")
+                .define(
+                        TIMEOUT_MS,
+                        INT,
+                        30_000,
+                        Range.atLeast(1),
+                        LOW,
+                        "How long a task tries records before it logs an error and starts over with them.");
+    }
+
+    static List<ConfigValue> validate(Map<String, String> given) {
+        Map<String, ConfigValue> values = new HashMap<>(definition().validateAll(given));
+        BiConsumer<String, String> refuse =
+                (name, why) -> values.computeIfAbsent(name, ConfigValue::new).addErrorMessage(name + ": " + why);
+        if (values.values().stream().allMatch(value -> value.errorMessages().isEmpty())) {
+            SinkSettings settings = new SinkSettings(given);
+            if (passes(URLS, settings::nodes, refuse)) {
+                passes(TOKEN, settings::client, refuse);
+            }
+            passes(FIELDS, settings::mapping, refuse);
+        }
+        for (String name : given.keySet()) {
+            if (name.startsWith(PREFIX) && !values.containsKey(name)) {
+                refuse.accept(name, "there is no such setting");
+            }
+        }
+        // Connect itself would skip what its converter can't read, before a task sees it.
+        if (toleratesErrors(given) && text(given, DEAD_LETTER_TOPIC).isEmpty()) {
+            refuse.accept(TOLERANCE, "'all' would drop bad records, so set " + DEAD_LETTER_TOPIC + " too");
+        }
+        return new ArrayList<>(values.values());
+    }
+
+    private static boolean passes(String name, Runnable use, BiConsumer<String, String> refuse) {
+        try {
+            use.run();
+            return true;
+        } catch (IllegalArgumentException e) {
+            refuse.accept(name, String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    /** In valid settings, this means that there is a dead-letter topic. */
+    static boolean toleratesErrors(Map<String, String> given) {
+        return text(given, TOLERANCE).equalsIgnoreCase("all");
+    }
+
+    private static String text(Map<String, String> given, String name) {
+        return Objects.toString(given.get(name), "").trim();
+    }
+
+    Batch.Kind kind() {
+        return Batch.Kind.valueOf(getString(KIND).toUpperCase(Locale.ROOT));
+    }
+
+    FieldMapping mapping() {
+        return new FieldMapping(kind(), getList(FIELDS));
+    }
+
+    ClientOptions client() {
+        ClientOptions options =
+                nodes().token(getPassword(TOKEN).value()).writeTimeout(Duration.ofMillis(getInt(TIMEOUT_MS)));
+        return getString(CA_FILE).isEmpty() ? options : options.caFile(Path.of(getString(CA_FILE)));
+    }
+
+    private ClientOptions nodes() {
+        return ClickLedgerClient.to(getList(URLS).toArray(String[]::new));
+    }
+}

@@ -1,0 +1,210 @@
+package clickledger.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.client.Batch;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A task before a stub of a node, which answers each click as its id says. */
+class ClickLedgerSinkTaskTest {
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final TopicPartition PARTITION = new TopicPartition("clicks", 3);
+
+    private final ClickLedgerSinkTask task = new ClickLedgerSinkTask();
+    private final Map<String, String> settings = new HashMap<>();
+    private final List<String> deadLetters = new ArrayList<>();
+    private CompletableFuture<Void> deadLetterWrite = CompletableFuture.completedFuture(null);
+    private HttpServer node;
+    private volatile boolean shardIsDown = true;
+    private long nextOffset;
+
+    @BeforeEach
+    void prepare() throws IOException {
+        node = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/clicks", this::answer);
+        node.start();
+        settings.put("clickledger.urls", "http://127.0.0.1:" + node.getAddress().getPort());
+        settings.put("clickledger.token", "secret");
+        settings.put("errors.tolerance", "all");
+        settings.put("errors.deadletterqueue.topic.name", "dead");
+        ErrantRecordReporter reporter = (record, why) -> {
+            deadLetters.add(record.kafkaOffset() + " " + why.getMessage());
+            return deadLetterWrite;
+        };
+        task.initialize((SinkTaskContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SinkTaskContext.class},
+                (_, method, _) -> method.getName().equals("errantRecordReporter") ? reporter : null));
+    }
+
+    @AfterEach
+    void stop() {
+        task.stop();
+        node.stop(0);
+    }
+
+    @Test
+    void anUnconfirmedRecordHoldsBackItsOffsetAndTheDeadLettersBesideIt() {
+        settings.put("clickledger.timeout.ms", "1000");
+        task.start(settings);
+        task.put(records("good"));
+        List<SinkRecord> records = records("too_old", "down", "good");
+
+        assertThatThrownBy(() -> task.put(records)).isInstanceOf(RetriableException.class);
+        // As after a rebalance, which takes the records away and leaves Connect's offsets past them.
+        task.put(List.of());
+        assertThat(committable()).containsExactly(1L);
+        assertThat(deadLetters).isEmpty();
+
+        shardIsDown = false;
+        task.put(records);
+        assertThat(committable()).containsExactly(4L);
+        assertThat(deadLetters).containsExactly("1 too_old: why");
+    }
+
+    @Test
+    void theRightRecordsAreDeadLettersAcrossBatches() {
+        task.start(settings);
+        List<SinkRecord> records = new ArrayList<>(List.of(record(null)));
+        String[] ids = new String[Batch.MAX_ITEMS + 2];
+        Arrays.fill(ids, "good");
+        ids[1] = "too_old";
+        ids[Batch.MAX_ITEMS] = "too_old";
+        records.addAll(records(ids));
+
+        task.put(records);
+
+        assertThat(deadLetters)
+                .containsExactly(
+                        "0 invalid: the record has no value",
+                        "2 too_old: why",
+                        (Batch.MAX_ITEMS + 1) + " too_old: why");
+        assertThat(committable()).containsExactly(nextOffset);
+    }
+
+    @Test
+    void offsetsAreThoseFromBeforeATransformAndGoWithTheirPartition() {
+        task.start(settings);
+        SinkRecord record = records("good").getFirst();
+        task.put(List.of(record.newRecord("routed", 0, null, null, null, record.value(), null)));
+        assertThat(committable()).containsExactly(1L);
+
+        task.close(List.of(PARTITION));
+        assertThat(committable()).isEmpty();
+    }
+
+    @Test
+    void aRejectionStopsATaskWithNoDeadLetterTopic() {
+        settings.remove("errors.tolerance");
+        settings.remove("errors.deadletterqueue.topic.name");
+        assertStops("clicks-3 at offset 1 (too_old: why)");
+    }
+
+    @Test
+    void aFailedDeadLetterStopsTheTask() {
+        deadLetterWrite = CompletableFuture.failedFuture(new IOException());
+        assertStops("could not be written to the dead-letter topic");
+    }
+
+    @Test
+    void aWrongTokenStopsTheTaskAndRejectsNothing() {
+        settings.put("clickledger.token", "wrong");
+        assertStops("HTTP 401");
+        assertThat(deadLetters).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            clickledger.urls | 127.0.0.1 | not an http:// or https:// URL
+            clickledger.urls | '' | at least one
+            clickledger.token | a secret | printable ASCII
+            clickledger.kind | voids | clicks, verdicts
+            clickledger.fields | id=click_id | is not FIELD=NAME
+            clickledger.fields | click_id | is not FIELD=NAME
+            clickledger.fields | ad_id=a,ad_id=b | given twice
+            clickledger.url | x | no such setting
+            errors.deadletterqueue.topic.name | ' ' | would drop bad records
+            """)
+    void aWrongSettingIsNamedAndTheTokenIsNot(String name, String value, String why) {
+        settings.put(name, value);
+        assertThatThrownBy(() -> task.start(settings))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll(name, why);
+        assertThat(new ClickLedgerSink().validate(settings).configValues().toString())
+                .contains(why)
+                .doesNotContain("secret");
+    }
+
+    private void assertStops(String why) {
+        task.start(settings);
+        assertThatThrownBy(() -> task.put(records("good", "too_old")))
+                .isExactlyInstanceOf(ConnectException.class)
+                .hasMessageContaining(why);
+        assertThat(committable()).isEmpty();
+    }
+
+    private List<Long> committable() {
+        return task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(nextOffset))).values().stream()
+                .map(OffsetAndMetadata::offset)
+                .toList();
+    }
+
+    private List<SinkRecord> records(String... ids) {
+        return Stream.of(ids).map(id -> record(Map.of("click_id", id))).toList();
+    }
+
+    private SinkRecord record(Object value) {
+        return new SinkRecord(PARTITION.topic(), PARTITION.partition(), null, null, null, value, nextOffset++);
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
+                    .lines()
+                    .toList();
+            if (!exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer secret")) {
+                exchange.sendResponseHeaders(401, -1);
+                return;
+            }
+            List<Map<String, Object>> results = new ArrayList<>();
+            for (int i = 0; i < lines.size(); i++) {
+                if (lines.get(i).contains("too_old")) {
+                    results.add(Map.of("index", i, "status", "rejected", "code", "too_old", "detail", "why"));
+                } else if (lines.get(i).contains("down") && shardIsDown) {
+                    results.add(Map.of("index", i, "status", "retry", "code", "unavailable"));
+                }
+            }
+            byte[] body = JSON.writeValueAsBytes(Map.of("accepted", lines.size() - results.size(), "results", results));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

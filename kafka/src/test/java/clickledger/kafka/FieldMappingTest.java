@@ -1,0 +1,129 @@
+package clickledger.kafka;
+
+import static clickledger.client.Batch.Kind.CLICKS;
+import static clickledger.client.Batch.Kind.VERDICTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.client.Batch;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Timestamp;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullAndEmptySource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class FieldMappingTest {
+    private static final JsonMapper JSON = new JsonMapper();
+
+    @Test
+    void everyFormOfAValueGivesTheSameItem() {
+        Random random = new Random(1);
+        FieldMapping mapping = new FieldMapping(CLICKS, List.of("source = a.b/c", "ad_id=/ad/id"));
+        Schema ad = SchemaBuilder.struct().field("id", Schema.INT64_SCHEMA).build();
+        Schema click = SchemaBuilder.struct()
+                .field("a.b/c", Schema.STRING_SCHEMA)
+                .field("ad", ad)
+                .build();
+        int[] letters = "a \"\\\n\r\t\0é€😀{".codePoints().toArray();
+        for (int round = 0; round < 1000; round++) {
+            String source = new String(
+                    random.ints(9, 0, letters.length).map(i -> letters[i]).toArray(), 0, 9);
+            long id = random.nextLong(1L << 32, Long.MAX_VALUE);
+            Map<String, Object> map = Map.of("a.b/c", source, "ad", Map.of("id", id), "source", "other", "email", "x");
+            String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(map);
+            Struct struct = new Struct(click).put("a.b/c", source).put("ad", new Struct(ad).put("id", id));
+            ByteBuffer buffer = ByteBuffer.wrap(text.getBytes(UTF_8));
+            JsonNode expected = JSON.createObjectNode().put("source", source).put("ad_id", id);
+
+            // A retry reads the same buffer again.
+            for (Object value : List.of(map, text, struct, text.getBytes(UTF_8), buffer, buffer)) {
+                byte[] item = mapping.toItem(value);
+                assertThat(item).doesNotContain('\n', '\r');
+                assertThat(JSON.readTree(item)).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void damagedBytesGiveOneLineOrARejection() {
+        Random random = new Random(2);
+        FieldMapping mapping = new FieldMapping(VERDICTS, List.of("click_id=/click/id"));
+        Batch.Builder batch = new Batch.Builder(VERDICTS);
+        for (int round = 0; round < 10_000; round++) {
+            byte[] value = "{\"click\": {\"id\": \"é\\ud83d\\ude00\"}, \"score\": [1e9, null]}".getBytes(UTF_8);
+            random.ints(2, 0, value.length).forEach(at -> value[at] = (byte) random.nextInt());
+            try {
+                byte[] item = mapping.toItem(value);
+                batch.addJson(item, 0, item.length);
+            } catch (RejectedException e) {
+                assertThat(e).hasMessageStartingWith("invalid: ");
+            }
+        }
+        assertThat(batch.size()).isBetween(1, 9_999);
+    }
+
+    @Test
+    void aStructsTimesDecimalsAndNullsKeepTheirMeaning() {
+        Schema schema = SchemaBuilder.struct()
+                .field("event_time", Timestamp.SCHEMA)
+                .field("ad_id", Decimal.schema(0))
+                .field(
+                        "cost_micros",
+                        SchemaBuilder.int64().optional().defaultValue(5L).build())
+                .build();
+        Struct click = new Struct(schema)
+                .put("event_time", Date.from(Instant.ofEpochMilli(1_800_000_000_123L)))
+                .put("ad_id", new BigDecimal("250000"));
+
+        assertThat(item(CLICKS, click)).isEqualTo("{'ad_id':250000,'event_time':1800000000123,'cost_micros':null}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.0", "0.25", "9007199254740993", "99999999999999999999", "'7'", "true"})
+    void aCostIsNeitherRoundedNorConverted(String cost) {
+        String click = "{'cost_micros':" + cost + "}";
+        assertThat(item(CLICKS, click)).isEqualTo(click);
+    }
+
+    @ParameterizedTest
+    @NullAndEmptySource
+    @ValueSource(strings = {"null", "[{}]", "7", "{} {}", "{}\n{}", "{'ad_id':1,'ad_id':2}", "{", "a,b"})
+    void anythingButOneObjectIsRejected(String value) {
+        assertThatThrownBy(() -> item(CLICKS, value)).isInstanceOf(RejectedException.class);
+    }
+
+    @Test
+    void aVerdictKeepsTheFieldsThatMayBeMeantToNarrowIt() {
+        assertThat(item(VERDICTS, "{'account':{'id':7},'dry_run':true}", "advertiser_id=/account/id"))
+                .isEqualTo("{'advertiser_id':7,'dry_run':true}");
+        assertThat(item(VERDICTS, "{'account':7}", "advertiser_id=/account/id")).isEqualTo("{'account':7}");
+        assertThatThrownBy(() -> item(VERDICTS, "{'advertiser_id':7}", "advertiser_id=account"))
+                .hasMessageContaining("takes that from /account");
+    }
+
+    @Test
+    void anItemThatFitsNoBatchIsRejected() {
+        assertThatThrownBy(() -> item(CLICKS, Map.of("source", "x".repeat(Batch.MAX_BYTES))))
+                .isInstanceOf(RejectedException.class)
+                .hasMessageContaining("16 MiB");
+    }
+
+    private static String item(Batch.Kind kind, Object value, String... renamings) {
+        Object given = value instanceof String text ? text.replace('\'', '"') : value;
+        return new String(new FieldMapping(kind, List.of(renamings)).toItem(given), UTF_8).replace('"', '\'');
+    }
+}
