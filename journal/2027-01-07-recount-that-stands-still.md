@@ -20,4 +20,13 @@ a lock that is held while files move, on a network thread.
 
 **Cost.** A hung recount moves after about 50 s. I began with 15 s, but a sound recount of 30 million rows, on one thread of a busy machine, showed a gap of 9.7 s. A single statement that processes no rows for 45 s, such as a very long recursive one, gets a needless second recount.
 
+**Scripts hid their work.** A stress test saw two recounts of a day with 3 million unmatched voids leave sound nodes on saturated cores. The guess was one long statement. But the driver runs
+all statements of a script except the last while it prepares it, and reports no rows for them. `Database.execute` now runs them one by one. The longest time without headway, in one run each
+on four cores; the cluster's case was not run again:
+
+| unmatched voids | before | after |
+|---|---|---|
+| 3 million, two threads | 5.5 s of 9 | 2.0 s of 11 |
+| 10 million, one thread | 24 s of 66 | 3.3 s of 59 |
+
 **Tests.** `RecountServiceTest` (standing still, and slow but moving), `HeadwayTest`, `SealGuardsTest.aNodeThatNeverGivesItsCarriedFilesIsLeft`.

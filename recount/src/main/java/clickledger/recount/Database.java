@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBAppender;
@@ -52,6 +53,9 @@ public final class Database implements AutoCloseable {
     /** DuckDB's own words. Those for the cause of a failed write are the system's, in its language. */
     private static final Pattern NO_ROOM =
             Pattern.compile("Out of Memory Error|Could not (write|fsync|truncate) file|Failed to create directory");
+
+    /** Up to a semicolon that is in no comment, text or quoted name. */
+    private static final Pattern STATEMENT = Pattern.compile("(?:--[^\n]*|'[^']*'|\"[^\"]*\"|[^;])++");
 
     private final DuckDBConnection connection;
     private final Map<String, String> values = new HashMap<>();
@@ -116,9 +120,14 @@ public final class Database implements AutoCloseable {
         values.put(name, value instanceof Long ? "(" + value + "::BIGINT)" : value.toString());
     }
 
+    /** One statement at a time, since the driver would run all but the last with no sign of their {@link Headway}. */
     public void execute(String sql) {
         try (Statement statement = statement()) {
-            Headway.during(statement, () -> statement.execute(expand(sql)));
+            Headway.during(statement, () -> {
+                for (String one : statementsOf(expand(sql))) {
+                    statement.execute(one);
+                }
+            });
         } catch (SQLException e) {
             throw failure(e);
         }
@@ -226,6 +235,15 @@ public final class Database implements AutoCloseable {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("the recount was stopped");
         }
+    }
+
+    private static List<String> statementsOf(String script) {
+        return STATEMENT
+                .matcher(script)
+                .results()
+                .map(MatchResult::group)
+                .filter(one -> !one.isBlank())
+                .toList();
     }
 
     private String expand(String sql) {

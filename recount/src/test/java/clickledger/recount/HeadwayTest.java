@@ -12,8 +12,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadwayTest {
     private static final int CHUNKS = 1000;
@@ -23,10 +24,12 @@ class HeadwayTest {
     private final CompletableFuture<Headway> watched = new CompletableFuture<>();
 
     /** Only DuckDB's own thread is held up. The caller's spins meanwhile, so its CPU time would pass for headway. */
-    @Test
-    void aLongStatementShowsHeadwayOnlyWhileItGetsRows(@TempDir Path folder) throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongStatementShowsHeadwayOnlyWhileItGetsRows(boolean beginsAScript, @TempDir Path folder)
+            throws InterruptedException {
         CompletableFuture<Boolean> isHeld = new CompletableFuture<>();
-        Thread caller = Thread.ofPlatform().start(() -> scan(folder, isHeld));
+        Thread caller = Thread.ofPlatform().start(() -> scan(folder, beginsAScript, isHeld));
         try {
             Headway headway = watched.join();
             isHeld.join();
@@ -47,7 +50,7 @@ class HeadwayTest {
         }
     }
 
-    private void scan(Path folder, CompletableFuture<Boolean> isHeld) {
+    private void scan(Path folder, boolean beginsAScript, CompletableFuture<Boolean> isHeld) {
         Thread caller = Thread.currentThread();
         watched.complete(Headway.watchThisThread());
         try (Database database = new Database(new Limits(2, 256 << 20, 0), folder)) {
@@ -66,7 +69,12 @@ class HeadwayTest {
                         }
                     },
                     BIGINT);
-            database.number("SELECT count(slow(range)) FROM " + Database.pattern(file));
+            String count = "SELECT count(slow(range)) FROM " + Database.pattern(file);
+            if (beginsAScript) {
+                database.execute("-- It's slow; wait.\nCREATE TABLE \"a;b\" AS " + count + "; SELECT 'it''s; over';\n");
+            } else {
+                database.number(count);
+            }
         }
     }
 }
