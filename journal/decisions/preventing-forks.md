@@ -54,6 +54,8 @@ Real clusters of three and five nodes were moved from 0.3.0 one node at a time, 
 - **"A node answers for any log that it hasn't deleted."** A new machine has deleted nothing, so it would answer for logs that its predecessor deleted. Now the node must know the log from its own marks.
 - **"A successor may answer too, if the latest log names both."** It spared a word to a cluster of 0.2.0 that was killed amid a swap, whose marks name only the latest log. The model had no such rule, and it rested on reasoning alone.
   Seed 12090 of the core's schedules lost a committed entry by it: the older incarnation still ran, and was the only other holder. The rule is gone, and such a cluster needs the word.
+- **"Each result replaces the floor,"** as in the model, which has no timers. Taking a result uses up the vote in its term, and may raise the floor between a pre-vote and the vote. With slow disks, seed 1023045 of the core's schedules elected nobody in a hundred terms.
+  A result that is no lower is now dropped. To the model that is a lost message, so its proof still holds.
 - **"Founders can start in doubt, since all are up."** In 23 of 900 schedules a shard never recovered; in those that were traced, a founder had lost its disk before its first mark. A disk's id is as new as any incarnation, so it gets its boot marks when it is drawn.
 - **"Take the time for a term only if most voters' clocks agree."** That keeps one fast clock from putting all terms a year ahead. But a node has not read the others' clocks just after a start, which is when a false word forks. The later history then got the lower term, and 1 of 30 schedules of `LostSealTest` failed.
   Terms now follow the cluster time, and a word moves the term to the time, by the wall clock if there is no other.

@@ -101,12 +101,17 @@ final class Doubt {
         }
     }
 
-    /** Each result is enough by itself, so a lower one replaces a higher. */
+    /**
+     * Each result is enough by itself, so it keeps the lowest. To take another would use up its vote in the term that it names,
+     * and with slow disks that could spoil every election.
+     */
     private void setFloor(long term, Base end) {
-        floor = end;
         pass = null;
         ticksToAsk = tuning.electionTicks();
-        onFloor.accept(term);
+        if (!isReachedBy(end.index(), end.term())) {
+            floor = end;
+            onFloor.accept(term);
+        }
     }
 
     /** The answers to one inquiry. */

@@ -234,6 +234,19 @@ class DoubtTest {
         story.awaitLeader(b, c, d, e);
     }
 
+    @Test
+    void aSurveyThatFindsNoLowerFloorSpoilsNoElection() {
+        ledByA(3);
+        commitWithB();
+        a.call(Raft::stepDown);
+        story.inquire(b, a, c);
+
+        stand(a);
+        story.inquire(b, a, c);
+        story.roundTrip(a, b);
+        assertThat(a.leads()).isTrue();
+    }
+
     // Whom it must hear.
 
     @Test
