@@ -29,6 +29,9 @@ Verdicts are the hard case, since 0.3.0 promised to ignore their unknown fields.
 A list of words can't be complete: `kunde` passes. It also refuses a harmless `source` that names the vendor, but aloud. A look-alike beside the real
 field passes, since nothing is lost there.
 
+Ids go the other way round, since the first list missed `site_id`: any is refused, unless it names one of the sender's own records, as `case_id` does.
+Words that describe the click and that vendors give as evidence, such as `country` and `device`, still pass.
+
 **What failed.** The fast scanner first handed any verdict with an unknown field to Jackson. `ItemScannerTest` holds that usual bodies need no parser, so
 the scanner now reports the names itself, and learns no layout from such an item.
 

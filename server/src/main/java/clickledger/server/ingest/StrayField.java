@@ -14,13 +14,25 @@ import java.util.regex.Pattern;
 enum StrayField {
     AMOUNT(
             "cost|price|amount|credit|refund|charge|cpc|bid|micro|cent|currency|percent|percentage|pct|fraction|partial"
-                    + "|costmicro",
+                    + "|costmicro|weight|share|portion|proportion|multiplier|prorat\\w+|rata|discount|rebate|fee|spend"
+                    + "|usd|eur|quantity|^(ratio|rate|factor|value)$",
             "a void credits the whole cost of its click, so leave that field out"),
+    TRIAL(
+            "dry|dryrun|preview|test|testing|testmode|trial|simulat\\w+|sandbox|shadow|draft|mock|pretend|noop|no op|whatif"
+                    + "|validate|livemode|^(is )?(live|mode|env|environment|active|enabled|disabled|apply|commit|enforce|execute)( mode)?$",
+            "every verdict that is sent takes effect, so send only real ones, without that field"),
     ADVERTISER_ID("adv|advid|adve\\w+|account|accountid|customer|customerid", "name the advertiser with advertiser_id"),
     CONDITION(
             "ad|adid|campaign|campaignid|creative|source|publisher|only|if|unless|where|filter|scope|from|to|since|until"
-                    + "|before|after|period|expir\\w+|ttl|dry|dryrun|preview",
+                    + "|before|after|period|expir\\w+|ttl|till|through|thru|valid for|validity|deadline|temporary|effective"
+                    + "|schedul\\w+|min|max|limit|(site|placement|adgroup|creative|source|publisher)(id)?"
+                    + "|^(start|end|exp|duration|lifetime)",
             "only advertiser_id and event_time narrow a verdict, so leave that field out"),
+    /** Any id, but for those of the sender's own records. */
+    OTHER_ID(
+            "(?!(case|ticket|incident|investigation|alert|report|review|reviewer|analyst|vendor|model|rule|detector|detection"
+                    + "|batch|job|run|request|trace|span|correlation|message|event|external|reason|click|verdict) )\\w+ id",
+            "only advertiser_id and event_time narrow a verdict, so leave that field out, or put it inside a note"),
     EVENT_TIME(
             "(event|click|clicked|^) ?(time|timestamp|ts|date|datetime|day|at)",
             "give the time of the click as event_time"),

@@ -93,7 +93,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
             case EVENT_TIME -> has(EVENT_TIME);
             case REASON -> has(REASON);
             case PUBLIC_REASON -> has(PUBLIC_REASON);
-            case AMOUNT, CONDITION -> false;
+            case AMOUNT, TRIAL, CONDITION, OTHER_ID -> false;
         };
     }
 

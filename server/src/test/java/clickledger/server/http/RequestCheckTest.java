@@ -100,6 +100,24 @@ class RequestCheckTest {
                 "refundAmount",
                 "expires_at",
                 "dry_run",
+                "test",
+                "is_test",
+                "simulate",
+                "sandbox",
+                "validate_only",
+                "live_mode",
+                "enabled",
+                "site_id",
+                "siteid",
+                "lineItemId",
+                "tenant_ids",
+                "model_site_id",
+                "weight",
+                "share",
+                "ratio",
+                "valid_through",
+                "duration_days",
+                "ends_at",
                 "publicReason"
             })
     void aVerdictWithAFieldThatMayNarrowOrPriceItIsRejectedAlone(String field) {
@@ -117,6 +135,7 @@ class RequestCheckTest {
             "score": 0.98, "model_version": 7, "detected_at": 1, "case_id": "a", "ip_address": "::1", "reason_code": 3
             "details": {"cost_micros": 5, "ad_id": 7}
             "cost_micros": null
+            "id": 1, "requestId": "a", "fraud_case_id": 2, "rule_ids": [3], "risk_factors": [], "session_duration": 4
             "advertiser_name": "Acme", "advertiser_id": 4
             "timestamp": 1, "event_time": "2027-01-05T12:00:00Z"
             """)
