@@ -105,9 +105,12 @@ public final class ColdFolder {
         Path relative = folder.relativize(cold);
         Files.createSymbolicLink(link, directory.startsWith(dataDir) && !goesAstray(hot, relative) ? relative : cold);
         if (!isDue(hot, directory)) {
-            // The replica has merged the file into another meanwhile.
+            // The replica has merged the file into another meanwhile, or a copy has set it aside.
             Files.delete(link);
-            store.delete(key);
+            // A link that was set aside may come back, and may lead to this very file.
+            if (earlier == null || !Files.exists(earlier) || !Files.isSameFile(earlier, cold)) {
+                store.delete(key);
+            }
             return true;
         }
         Durable.move(link, hot);

@@ -3,6 +3,9 @@ package clickledger.cluster.files.cold;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.WatchedCalls;
+import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.DamagedFileException;
@@ -104,6 +107,23 @@ class ColdFolderTest {
         move(data.resolve("cold"));
 
         assertThat(hot).isSymbolicLink().hasBinaryContent(CONTENT);
+    }
+
+    @Test
+    void aLinkThatIsSetAsideWhileItIsMadeAgainKeepsItsTarget() throws IOException {
+        move(data.resolve("cold"));
+        Path onlyCopy = hot.toRealPath();
+        linkTheFolderToAnotherDisk();
+        BlobStore store = WatchedCalls.of(
+                BlobStore.class, new FolderBlobStore(new LocalDisk(data), name -> name + ".drafts"), (method, _) -> {
+                    if (method.equals("upload")) {
+                        Files.move(hot, data.resolve("aside"));
+                    }
+                });
+
+        assertThat(new ColdFolder(data.resolve("cold"), data, store).take(hot, file)).isTrue();
+
+        assertThat(onlyCopy).hasBinaryContent(CONTENT);
     }
 
     private void linkTheFolderToAnotherDisk() throws IOException {
