@@ -36,6 +36,10 @@ A cluster that was restored without a file could never be backed up again, becau
 backup now also goes on without a sealed period's file, names it, and exits with 1. It does so only if every voter says that it lacks the file while its
 checkpoint still needs it: replicas also lack a file that they have just merged away.
 
+That let pruning delete the only copy of a lost file's content. The file was made from others, such as smaller runs, which an older snapshot still held, and three nights later
+that snapshot went. So pruning keeps the last snapshot that does without each lost file. To stop pruning altogether would fill the disk, since a loss may last for ever.
+The losses are noted before the snapshot is written, because the next backup prunes before it copies. `LostOldFilesTest` has the story.
+
 ## What is left
 
 One node was restored six times, each without one file of a sealed day: an archive file, a locator, a run of histories, a ledger run, a statement and a manifest. Each cluster took clicks,

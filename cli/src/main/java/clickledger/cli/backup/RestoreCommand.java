@@ -1,5 +1,6 @@
 package clickledger.cli.backup;
 
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
@@ -100,6 +101,13 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Warning: these files are missing or damaged in the backup, and were left out: %s. The cluster rebuilds those"
                             + " that it can. It refuses what would read the others, and its status names them.",
                     some(done.lostFiles()));
+        }
+        List<String> manifests = done.lostFiles().stream().filter(ArchiveNames::isOfADay).toList();
+        if (!manifests.isEmpty()) {
+            output.line(
+                    "Warning: without %s, the cluster takes clicks, but no period is sealed whose recount reaches back to such"
+                            + " a day, which may be 190 days later. Put a sound copy into SHARD/files of one node, and keep the backup.",
+                    some(manifests));
         }
         if (!done.workingTokens().isEmpty()) {
             output.line(

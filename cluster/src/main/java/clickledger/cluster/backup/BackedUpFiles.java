@@ -1,5 +1,7 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.files.NamedFile;
+import java.util.stream.Stream;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.ScrubProgress;
@@ -87,6 +89,17 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
             store.delete(SCRUBBED + "/" + shard);
         } else {
             SmallBlob.write(store, SCRUBBED + "/" + shard, FORMAT, progress);
+        }
+    }
+
+    /** Adds to the files that are noted as lost. */
+    void noteLost(List<NamedFile> lost) throws IOException {
+        if (!lost.isEmpty()) {
+            ScrubProgress at = scrubProgress();
+            save(new ScrubProgress(
+                    at.listed(),
+                    at.checkedFiles(),
+                    Stream.concat(at.unrepaired().stream(), lost.stream()).distinct().toList()));
         }
     }
 

@@ -61,6 +61,10 @@ public final class Backup {
             return existing;
         });
         Snapshot snapshot = fittingSnapshot();
+        // First, or the pruning after a crash would take this snapshot for whole.
+        for (Map.Entry<ShardId, ShardBackup> shard : shards.entrySet()) {
+            folder.files(shard.getKey()).noteLost(shard.getValue().lacking());
+        }
         String name = folder.add(snapshot);
         scrub(snapshot, hasUnreadFiles);
         // Otherwise only an older snapshot may be fit to restore.

@@ -1,5 +1,7 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.files.NamedFile;
+import java.util.HashMap;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.blob.SmallBlob;
@@ -50,6 +52,7 @@ public record BackupFolder(BlobStore store) {
             LOCK,
             HISTORY,
             BackedUpFiles.CANDIDATES,
+            BackedUpFiles.SCRUBBED,
             "lost+found",
             "000001.snapshot.draft",
             "000001.asked",
@@ -237,6 +240,7 @@ public record BackupFolder(BlobStore store) {
         Map<ShardId, Set<FileRef>> kept = new LinkedHashMap<>();
         List<String> dropped = new ArrayList<>();
         List<String> damaged = new ArrayList<>();
+        Map<ShardId, List<NamedFile>> lostToAllLater = new HashMap<>();
         for (String name : newestFirst) {
             Snapshot snapshot = readToPrune(name, later.isEmpty()).orElse(null);
             if (snapshot == null) {
@@ -245,7 +249,7 @@ public record BackupFolder(BlobStore store) {
                 continue;
             }
             later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs(), snapshot.completeThroughMs()));
-            if (Pruning.keeps(later, 0, keep)) {
+            if (doesWithoutSome(snapshot, lostToAllLater) || Pruning.keeps(later, 0, keep)) {
                 for (ShardId shard : snapshot.shardMap().allShards()) {
                     kept.computeIfAbsent(shard, _ -> new HashSet<>())
                             .addAll(snapshot.of(shard).files());
@@ -276,6 +280,24 @@ public record BackupFolder(BlobStore store) {
         for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
             files(shard.getKey()).prune(shard.getValue());
         }
+    }
+
+    /**
+     * The last snapshot that does without a lost file may hold the only copy of its content, in the files that it was made from.
+     * This takes the snapshots newest first, and strikes off the lost files that each does without.
+     */
+    private boolean doesWithoutSome(Snapshot snapshot, Map<ShardId, List<NamedFile>> lostToAllLater) throws IOException {
+        boolean found = false;
+        for (ShardId shard : snapshot.shardMap().allShards()) {
+            List<NamedFile> lost = lostToAllLater.get(shard);
+            if (lost == null) {
+                lost = new ArrayList<>(files(shard).scrubProgress().unrepaired());
+                lostToAllLater.put(shard, lost);
+            }
+            Set<FileRef> listed = Set.copyOf(snapshot.of(shard).files());
+            found |= lost.removeIf(named -> !named.isAmong(listed));
+        }
+        return found;
     }
 
     private Optional<Snapshot> readToPrune(String name, boolean isNewest) throws IOException {

@@ -16,6 +16,7 @@ public final class ArchiveNames {
     /** Of the segments' files. */
     static final List<String> PREFIXES = List.of("attempts-", "verdicts-");
 
+    private static final String DAY_PREFIX = "manifest-";
     private static final int HASH_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("[a-z]+-click-\\d+-(\\d+)-[0-9a-f]+\\.parquet");
 
@@ -35,7 +36,12 @@ public final class ArchiveNames {
 
     /** The part of the manifest that ends at the period's cut. */
     public static String ofDay(int period) {
-        return "manifest-" + BillingCalendar.name(period) + CheckpointPart.SUFFIX;
+        return DAY_PREFIX + BillingCalendar.name(period) + CheckpointPart.SUFFIX;
+    }
+
+    /** Whether a file's name or path is one {@link #ofDay}. */
+    public static boolean isOfADay(String path) {
+        return path.contains(DAY_PREFIX) && path.endsWith(CheckpointPart.SUFFIX);
     }
 
     /** Empty for a file that is no Parquet file of the archive. */

@@ -1,5 +1,7 @@
 package clickledger.server.admin.health;
 
+import clickledger.core.clicks.archive.ArchiveNames;
+import java.util.Comparator;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
@@ -169,7 +171,13 @@ final class Diagnosis {
         if (!damaged.isEmpty()) {
             problems.add(node + " has missing or damaged files that no other replica has given yet: "
                     + listed(damaged.subList(0, Math.min(MAX_NAMED_FILES, damaged.size())))
-                    + (damaged.size() > MAX_NAMED_FILES ? " and more" : ""));
+                    + (damaged.size() > MAX_NAMED_FILES ? " and more" : "")
+                    + damaged.stream()
+                            .filter(ArchiveNames::isOfADay)
+                            .max(Comparator.naturalOrder())
+                            .map(manifest -> "; while all replicas lack " + manifest
+                                    + ", no period is sealed whose recount reaches back to that day")
+                            .orElse(""));
         }
     }
 

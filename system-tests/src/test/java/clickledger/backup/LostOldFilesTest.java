@@ -1,0 +1,122 @@
+package clickledger.backup;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.ManualCluster.eventually;
+import static clickledger.support.Command.clickledger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.local.LocalCluster;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
+import clickledger.support.Ports;
+import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Backups and restores that have to go on without a file of a sealed day. */
+class LostOldFilesTest {
+    private static final Instant FIRST_NOON = Instant.parse("2027-01-05T12:00:00Z");
+    private static final Instant LATER = FIRST_NOON.plus(Duration.ofDays(3));
+    private static final String MANIFEST = "manifest-2027-01-05.part";
+    private static final String CONSEQUENCE = "no period is sealed whose recount reaches back";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theLastSnapshotThatDoesWithoutALostFileIsNotPruned() throws IOException {
+        try (ManualCluster cluster = withOneClick()) {
+            cluster.publish();
+            backUp(cluster, "backups").succeeded();
+            sealThreeDays(cluster);
+            // So that every replica's checkpoint names the file.
+            backUp(cluster, "elsewhere").succeeded();
+            cluster.local().kill();
+            deleteAll(cluster.local().directory(), "statement");
+            cluster.startAll();
+
+            for (int night = 2; night <= 3; night++) {
+                assertThat(backUp(cluster, "backups").err()).contains("snapshot 00000" + night + " was taken");
+            }
+        }
+
+        assertThat(new BackupFolder(folder.resolve("backups")).snapshots()).containsExactly("000001", "000003");
+        assertThat(restore("000001").out()).doesNotContain("Warning");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the state of the day after the restore")
+    void aClusterThatIsRestoredWithoutARecentManifestSealsTheNextDay() throws IOException {
+        String through;
+        try (ManualCluster old = withOneClick()) {
+            sealThreeDays(old);
+            through = backUp(old, "backups").succeeded().lastLineAsJson().required("complete_through").asString();
+        }
+        deleteAll(folder.resolve("backups"), MANIFEST);
+
+        assertThat(restore("000001").out()).contains("without click-0/" + MANIFEST, CONSEQUENCE);
+
+        Path directory = folder.resolve("new");
+        try (ManualCluster restored = new ManualCluster(LocalCluster.open(directory), LATER)) {
+            restored.store("/v1/clicks", List.of(click("new", 1, 1, LATER, 1000)));
+            eventually()
+                    .untilAsserted(() -> assertThat(clickledger("status --dir", directory).out())
+                            .contains(MANIFEST, CONSEQUENCE));
+            clickledger("gap --dir", directory, "--accept", through).succeeded();
+            restored.setClock(LATER.plus(Duration.ofDays(1)));
+
+            JsonNode period = eventually()
+                    .until(
+                            () -> restored.node(1).get("/v1/periods/2027-01-08").json(),
+                            read -> read.path("state").asString().equals("sealed")
+                                    || read.toString().contains(MANIFEST));
+            assertThat(period.required("state").asString())
+                    .as("the state of the day after the restore")
+                    .isEqualTo("sealed");
+        }
+    }
+
+    private ManualCluster withOneClick() throws IOException {
+        ManualCluster cluster = new ManualCluster(folder.resolve("old"), FIRST_NOON.toString(), Map.of("shards", "1"));
+        cluster.store("/v1/clicks", List.of(click("first", 1, 1, FIRST_NOON, 1000)));
+        return cluster;
+    }
+
+    private static void sealThreeDays(ManualCluster cluster) {
+        cluster.setClock(LATER);
+        cluster.awaitSeal("2027-01-07");
+    }
+
+    private Command backUp(ManualCluster cluster, String name) {
+        return clickledger("backup --json --keep 1 --out", folder.resolve(name), "--dir", cluster.local().directory());
+    }
+
+    private Command restore(String snapshot) throws IOException {
+        return clickledger(
+                        "restore --snapshot " + snapshot + " --port " + Ports.free() + " --from",
+                        folder.resolve("backups"),
+                        "--dir",
+                        folder.resolve("new"))
+                .succeeded();
+    }
+
+    private static void deleteAll(Path under, String partOfName) throws IOException {
+        try (Stream<Path> paths = Files.walk(under)) {
+            List<Path> found = paths.filter(path -> path.getFileName().toString().contains(partOfName)).toList();
+            assertThat(found).isNotEmpty();
+            for (Path file : found) {
+                Files.delete(file);
+            }
+        }
+    }
+}
