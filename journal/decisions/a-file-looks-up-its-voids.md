@@ -38,4 +38,6 @@ The cluster can't tell a colleague's token from a successor's, so one of the two
 Naming the stem takes them all.
 
 The other cure is to hash the token into the stem, as 0.3.0 did. Each person can then retract alone, but a new token doubles every void of a file, and undoing both takes two commands.
-It has one real advantage: repeats are listed only among an id's first 100 verdicts, so the chosen rule misses a second sender who comes later than that.
+It has one real advantage: repeats are listed only among an id's first 100 verdicts, so the chosen rule can't see a second sender who comes later than that.
+It therefore refuses on such an id too. The shard says when, in `lists_repeats`: counting the list would not do, since that shows 62 days and the limit counts 186.
+One gap is left. If an id's oldest verdicts pass 186 days, it may fall below 100 again, and a repeat that was left out before then stays unseen.

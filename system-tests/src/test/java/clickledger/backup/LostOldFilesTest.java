@@ -60,7 +60,11 @@ class LostOldFilesTest {
         String through;
         try (ManualCluster old = withOneClick()) {
             sealThreeDays(old);
-            through = backUp(old, "backups").succeeded().lastLineAsJson().required("complete_through").asString();
+            through = backUp(old, "backups")
+                    .succeeded()
+                    .lastLineAsJson()
+                    .required("complete_through")
+                    .asString();
         }
         deleteAll(folder.resolve("backups"), MANIFEST);
 
@@ -70,7 +74,8 @@ class LostOldFilesTest {
         try (ManualCluster restored = new ManualCluster(LocalCluster.open(directory), LATER)) {
             restored.store("/v1/clicks", List.of(click("new", 1, 1, LATER, 1000)));
             eventually()
-                    .untilAsserted(() -> assertThat(clickledger("status --dir", directory).out())
+                    .untilAsserted(() -> assertThat(
+                                    clickledger("status --dir", directory).out())
                             .contains(MANIFEST, CONSEQUENCE));
             clickledger("gap --dir", directory, "--accept", through).succeeded();
             restored.setClock(LATER.plus(Duration.ofDays(1)));
@@ -98,7 +103,11 @@ class LostOldFilesTest {
     }
 
     private Command backUp(ManualCluster cluster, String name) {
-        return clickledger("backup --json --keep 1 --out", folder.resolve(name), "--dir", cluster.local().directory());
+        return clickledger(
+                "backup --json --keep 1 --out",
+                folder.resolve(name),
+                "--dir",
+                cluster.local().directory());
     }
 
     private Command restore(String snapshot) throws IOException {
@@ -112,7 +121,9 @@ class LostOldFilesTest {
 
     private static void deleteAll(Path under, String partOfName) throws IOException {
         try (Stream<Path> paths = Files.walk(under)) {
-            List<Path> found = paths.filter(path -> path.getFileName().toString().contains(partOfName)).toList();
+            List<Path> found = paths.filter(
+                            path -> path.getFileName().toString().contains(partOfName))
+                    .toList();
             assertThat(found).isNotEmpty();
             for (Path file : found) {
                 Files.delete(file);

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger void} does what its user meant, or fails and says why. Each test has advertisers of its own. */
@@ -77,6 +79,8 @@ class VoidFilesTest {
         storeAt(NOW, 22, "copied");
         storeAt(NOW, 23, "overlap");
         storeAt(NOW, 47, "crowded");
+        storeAt(NOW, 1099, "busy-99");
+        storeAt(NOW, 1200, "busy-200");
         storeAt(NOW, 24, "turned");
         storeAt(NOW, 41, "numbered");
         storeAt(NOW, 42, "numbered-later");
@@ -278,6 +282,28 @@ class VoidFilesTest {
         assertThat(clicksOf(50)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {99, 200})
+    void norIfTheIdHasTooManyVerdictsToShowWhoSentIt(int earlier) throws IOException {
+        String id = "busy-" + earlier;
+        cluster.store(
+                "/v1/verdicts",
+                IntStream.range(0, earlier)
+                        .mapToObj(n -> verdict("v" + n / 2, id, n % 2 == 0 && n + 1 < earlier ? "void" : "retract"))
+                        .toList());
+        String file = file(id + ".csv", "click_id", id);
+        run("void", file).succeeded();
+        run("void", file, newToken("colleague-" + earlier)).succeeded();
+
+        Command refused = run("void", "--retract", "--leave-others", file);
+
+        assertThat(clicksOf(1000 + earlier)).isZero();
+        assertThat(refused.exitCode()).isOne();
+        assertThat(refused.err()).contains("its void stays, since other tokens may have sent it too");
+        run("void", "--retract", advisedStem(refused), file).succeeded();
+        assertThat(clicksOf(1000 + earlier)).isOne();
+    }
+
     private static String advisedStem(Command refused) {
         return refused.err().replaceFirst("(?s).*add --verdict-id (\\S+).*", "--verdict-id=$1");
     }
@@ -358,9 +384,10 @@ class VoidFilesTest {
                         .toList());
         String file = file("crowded.csv", "click_id", "crowded");
         run("void", file).succeeded();
+        String stem = advisedStem(run("void", "--retract", file));
 
         for (String option : List.of("--leave-others", "--all")) {
-            Command retracted = run("void", "--retract", option, file);
+            Command retracted = run("void", "--retract", option, stem, file);
             assertThat(retracted.exitCode()).isOne();
             assertThat(retracted.err()).contains("crowded stays void by 1 voids that aren't listed");
         }

@@ -1,6 +1,5 @@
 package clickledger.cli.backup;
 
-import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
@@ -11,6 +10,7 @@ import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.server.node.NodeFiles;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
@@ -102,7 +102,8 @@ public final class RestoreCommand implements Callable<Integer> {
                             + " that it can. It refuses what would read the others, and its status names them.",
                     some(done.lostFiles()));
         }
-        List<String> manifests = done.lostFiles().stream().filter(ArchiveNames::isOfADay).toList();
+        List<String> manifests =
+                done.lostFiles().stream().filter(ArchiveNames::isOfADay).toList();
         if (!manifests.isEmpty()) {
             output.line(
                     "Warning: without %s, the cluster takes clicks, but no period is sealed whose recount reaches back to such"

@@ -11,14 +11,19 @@ import tools.jackson.databind.JsonNode;
  * @param voids those that took effect or waited, so no repeats and no rejected ones
  * @param unlisted how many more stand or wait; null while the cluster can't tell, which is until its upgrade is finished
  * @param isFull whether later verdicts may be missing from the list, withdrawn voids too
+ * @param listsRepeats whether {@link #sendersOf} knows all who sent a void
  */
 record ListedVoids(
         String clickId,
         List<Listed> voids,
         List<Listed> withRepeats,
         @Nullable Long unlisted,
-        boolean isFull) {
+        boolean isFull,
+        boolean listsRepeats) {
     private static final int MAX_LISTED = 200;
+
+    /** Repeats are listed only among so many of an id's first verdicts. */
+    static final int MAX_WITH_REPEATS = 100;
 
     /** {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found. */
     record Listed(
@@ -70,7 +75,10 @@ record ListedVoids(
                 voids,
                 withStatus(verdicts, "accepted", "pending", "duplicate"),
                 unlisted,
-                verdicts.size() >= MAX_LISTED);
+                verdicts.size() >= MAX_LISTED,
+                answer.hasNonNull("lists_repeats")
+                        ? answer.required("lists_repeats").booleanValue()
+                        : verdicts.size() < MAX_WITH_REPEATS);
     }
 
     /** The tokens that have given this void, or repeated it. */
@@ -84,6 +92,10 @@ record ListedVoids(
 
     boolean mayLackSome() {
         return isFull || (unlisted != null && unlisted > 0);
+    }
+
+    boolean mayLackLiveOnes() {
+        return unlisted == null ? isFull : unlisted > 0;
     }
 
     private static List<Listed> withStatus(JsonNode verdicts, String... statuses) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retraction implements Upload.Kind<VerdictRow> {
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
+    private static final String SENDERS_UNKNOWN =
+            "other tokens may have sent it too, which the cluster can't tell past a click id's first "
+                    + ListedVoids.MAX_WITH_REPEATS + " verdicts";
 
     private final VerdictFiles files;
     private final boolean withdrawsAll;
@@ -92,22 +95,37 @@ final class Retraction implements Upload.Kind<VerdictRow> {
         if (listed.mayLackSome()
                 && !stemSpellsARules
                 && listed.voids().stream().noneMatch(given -> given.verdictId().equals(own.verdictId()))) {
-            outcome = outcome.thenCombine(withdrawUnlisted(client, row), Retraction::weightier);
+            outcome = outcome.thenCombine(
+                    meansOnlyItsOwn(row) && listed.mayLackLiveOnes() && !listed.listsRepeats()
+                            ? completedFuture(refusal(row, SENDERS_UNKNOWN))
+                            : withdrawUnlisted(client, row),
+                    Retraction::weightier);
         }
         return outcome;
     }
 
     /** Two people who send from one path give one void. Either's retraction would undo the other's. */
     private @Nullable Outcome refusalIfShared(VerdictRow row, Listed given, ListedVoids listed) {
+        if (!meansOnlyItsOwn(row) || given.hasEnded()) {
+            return null;
+        }
         List<String> senders = listed.sendersOf(given);
-        return withdrawsAll || !row.hasDefaultId() || given.hasEnded() || senders.size() == 1
-                ? null
-                : new Outcome(
-                        Outcome.Status.REJECTED,
-                        "conflict",
-                        "its void stays, since it was sent by " + String.join(" and by ", senders)
-                                + "; to withdraw it for all of them, add --verdict-id "
-                                + requireNonNull(row.ids()).stem());
+        if (senders.size() > 1) {
+            return refusal(row, "it was sent by " + String.join(" and by ", senders));
+        }
+        return listed.listsRepeats() ? null : refusal(row, SENDERS_UNKNOWN);
+    }
+
+    private boolean meansOnlyItsOwn(VerdictRow row) {
+        return !withdrawsAll && row.hasDefaultId();
+    }
+
+    private static Outcome refusal(VerdictRow row, String reason) {
+        return new Outcome(
+                Outcome.Status.REJECTED,
+                "conflict",
+                "its void stays, since " + reason + "; to withdraw it for all of them, add --verdict-id "
+                        + requireNonNull(row.ids()).stem());
     }
 
     /** The void with the row's verdict id, and those that its file gave the same click while the row read otherwise. */

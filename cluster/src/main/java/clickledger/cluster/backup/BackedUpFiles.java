@@ -1,9 +1,8 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.files.NamedFile;
-import java.util.stream.Stream;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
+import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.ScrubProgress;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One shard's files in a backup. Each name starts with the file's size and checksum, because two replicas, or one at two
@@ -99,7 +99,9 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
             save(new ScrubProgress(
                     at.listed(),
                     at.checkedFiles(),
-                    Stream.concat(at.unrepaired().stream(), lost.stream()).distinct().toList()));
+                    Stream.concat(at.unrepaired().stream(), lost.stream())
+                            .distinct()
+                            .toList()));
         }
     }
 

@@ -1,12 +1,11 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.files.NamedFile;
-import java.util.HashMap;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
+import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.UnreadableException;
@@ -27,6 +26,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -286,7 +286,8 @@ public record BackupFolder(BlobStore store) {
      * The last snapshot that does without a lost file may hold the only copy of its content, in the files that it was made from.
      * This takes the snapshots newest first, and strikes off the lost files that each does without.
      */
-    private boolean doesWithoutSome(Snapshot snapshot, Map<ShardId, List<NamedFile>> lostToAllLater) throws IOException {
+    private boolean doesWithoutSome(Snapshot snapshot, Map<ShardId, List<NamedFile>> lostToAllLater)
+            throws IOException {
         boolean found = false;
         for (ShardId shard : snapshot.shardMap().allShards()) {
             List<NamedFile> lost = lostToAllLater.get(shard);

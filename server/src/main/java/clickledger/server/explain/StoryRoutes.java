@@ -69,13 +69,15 @@ public final class StoryRoutes {
      * The verdicts on a click id. The two counts include voids that are not listed, and are null until an upgrade is finished.
      *
      * @param unlistedVoids the event times of the clicks on which a void stands that is not in the list
+     * @param listsRepeats false once the id has so many verdicts that repeats are left out; null like the counts
      */
     record VerdictList(
             String clickId,
             List<ListedVerdict> verdicts,
             List<Instant> unlistedVoids,
             @Nullable Long standingVoids,
-            @Nullable Long waitingVoids) {
+            @Nullable Long waitingVoids,
+            @Nullable Boolean listsRepeats) {
         static VerdictList of(String clickId, ClickStory read) {
             VoidStates voids = read.voids();
             return new VerdictList(
@@ -88,7 +90,8 @@ public final class StoryRoutes {
                             .map(Instant::ofEpochMilli)
                             .toList(),
                     voids == null ? null : voids.standing(),
-                    voids == null ? null : voids.waiting());
+                    voids == null ? null : voids.waiting(),
+                    voids == null ? null : voids.tellsRepeats());
         }
     }
 

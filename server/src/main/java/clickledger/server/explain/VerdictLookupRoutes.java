@@ -34,7 +34,8 @@ public record VerdictLookupRoutes(NodeServices node) {
     /** @param unread the ids to ask for again, since the answer was full or their shard was away */
     record FoundVerdicts(List<VerdictsOfId> lists, List<String> unread) {}
 
-    record VerdictsOfId(String clickId, List<BriefVerdict> verdicts, long standingVoids, long waitingVoids) {
+    record VerdictsOfId(
+            String clickId, List<BriefVerdict> verdicts, long standingVoids, long waitingVoids, boolean listsRepeats) {
         static VerdictsOfId of(LookUpVerdicts.OfId read) {
             VoidStates voids = read.voids();
             return new VerdictsOfId(
@@ -43,7 +44,8 @@ public record VerdictLookupRoutes(NodeServices node) {
                             .map(stored -> BriefVerdict.of(stored, voids))
                             .toList(),
                     voids.standing(),
-                    voids.waiting());
+                    voids.waiting(),
+                    voids.tellsRepeats());
         }
     }
 

@@ -3,11 +3,11 @@ package clickledger.cluster.files.cold;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.machine.WatchedCalls;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.machine.WatchedCalls;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -121,7 +121,8 @@ class ColdFolderTest {
                     }
                 });
 
-        assertThat(new ColdFolder(data.resolve("cold"), data, store).take(hot, file)).isTrue();
+        assertThat(new ColdFolder(data.resolve("cold"), data, store).take(hot, file))
+                .isTrue();
 
         assertThat(onlyCopy).hasBinaryContent(CONTENT);
     }

@@ -195,7 +195,8 @@ public final class VerdictHistory {
                 standing.values().stream().mapToLong(Long::longValue).sum(),
                 keys.values().stream()
                         .filter(key -> key.mayStillTakeAClick(stampMs))
-                        .count());
+                        .count(),
+                tellsAll());
     }
 
     /** As if the verdict were a void: a history doesn't hold actions. */

@@ -1,13 +1,12 @@
 package clickledger.server.admin.health;
 
-import clickledger.core.clicks.archive.ArchiveNames;
-import java.util.Comparator;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
@@ -15,6 +14,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.server.ingest.GatewayReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
