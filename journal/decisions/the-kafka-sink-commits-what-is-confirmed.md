@@ -23,7 +23,11 @@ With a large `fetch.min.bytes` they come later. Connect's offsets then stood at 
 
 The price is that a record that never reaches the task, such as one that a transform filters out, is committed only with the next that does.
 
-## One batch at a time
+Connect picks the waiting records of a revoked partition by their topic after the transforms. If a transform gives one topic the name of another, a cooperative rebalance can drop records of a partition
+that stays. So the task remembers which records must come again, and stops if others come without them. This comes from reading the source, and is tested without a worker.
+
+A connector can't set its consumer's isolation level or read the worker's, and Kafka's default reads aborted transactions. So the sink demands the override.
+
 
 Several batches under way would need a queue of offsets, and could reorder a void and its retraction. I did not build that. Four tasks with batches of 10,000 already keep a worker's core
 95% busy, at 182,000 to 227,000 clicks a second. With batches of 500 it is about 65% busy, at 110,000 to 119,000.
@@ -34,7 +38,17 @@ These come from reading Connect's source:
 
 - With `errors.tolerance=all` and no dead-letter topic, it skips what a converter can't read before any task sees it. So the sink refuses those settings.
 - It waits for dead letters before a commit. But if one has failed, it forgets that future, and commits as it closes the task. So `put` waits for them itself.
-- It leaves out a write that has already ended when `report` returns, even a failed one. The sink can't see that, and the manual names the metric that does.
+- It leaves out a write that has already ended when `report` returns, even a failed one. The sink gets a future that has succeeded, and at first it committed such a record.
+
+| for a write whose outcome is hidden | outcome |
+|---|---|
+| Name Connect's metric in the manual | The first answer. The record was still skipped. |
+| Check the size first | The sink sees neither the producer's limit nor the original bytes, and size is only one cause. |
+| A producer of the sink's own | Not built. It needs the brokers' addresses and secrets a second time, and lacks the original bytes. |
+| Believe only a write that is seen under way | Chosen. Any other is repeated, and the task stops after ten. A good write that ends that soon costs a second dead letter. |
+
+Connect never waits for the dead letters of converters and transforms. The sink can't tell their gaps in the offsets from those of transactions, compaction or filters.
+Refusing converters together with `errors.tolerance=all` would let one late click stop a topic in Avro. So that limit stays, and the manual states it.
 
 | for a `too_old` record | outcome |
 |---|---|
@@ -47,3 +61,4 @@ These come from reading Connect's source:
 
 The sink only renames, so the rules for values stay in the gateway alone. It drops a click's unknown fields, which may be large or personal. It keeps a verdict's: the gateway refuses a verdict
 with `percent` or `dry_run`, and without that field it would void the whole click.
+At first that held only at the top level, so `click_id=/payload/id` lost `/payload/dry_run`. Now the fields beside a mapped one move up with it. A click's `currency` could be lost likewise, and such a click is now rejected.

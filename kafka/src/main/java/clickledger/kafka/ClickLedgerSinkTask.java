@@ -7,8 +7,10 @@ import clickledger.kafka.Rejections.Rejection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -23,10 +25,20 @@ public final class ClickLedgerSinkTask extends SinkTask {
     private static final long RETRY_PAUSE_MS = 500;
 
     private final Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>();
+    private final Set<Position> awaitingRetry = new HashSet<>();
     private Batch.Kind kind;
     private FieldMapping mapping;
     private Rejections rejections;
     private ClickLedgerClient client;
+
+    /** Where a record was read, whatever a transform has made of it. */
+    private record Position(TopicPartition partition, long offset) {
+        static Position of(SinkRecord record) {
+            return new Position(
+                    new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
+                    record.originalKafkaOffset());
+        }
+    }
 
     @Override
     public String version() {
@@ -44,6 +56,34 @@ public final class ClickLedgerSinkTask extends SinkTask {
 
     @Override
     public void put(Collection<SinkRecord> records) {
+        requireRetried(records);
+        try {
+            settle(records);
+        } catch (RetriableException e) {
+            records.stream().map(Position::of).forEach(awaitingRetry::add);
+            throw e;
+        }
+        records.stream()
+                .map(Position::of)
+                .forEach(at -> settled.put(at.partition, new OffsetAndMetadata(at.offset + 1)));
+    }
+
+    /**
+     * Connect drops a revoked partition's waiting records by their topic after the transforms. So it may drop those of a
+     * partition that stays, and the next commit would pass them.
+     */
+    private void requireRetried(Collection<SinkRecord> records) {
+        if (awaitingRetry.isEmpty() || records.isEmpty()) {
+            return;
+        }
+        records.stream().map(Position::of).forEach(awaitingRetry::remove);
+        if (!awaitingRetry.isEmpty()) {
+            throw new ConnectException("Connect dropped unconfirmed records in a rebalance; restart the task to read"
+                    + " them again, and remove any transform that changes a record's topic or partition");
+        }
+    }
+
+    private void settle(Collection<SinkRecord> records) {
         Batch.Builder batch = new Batch.Builder(kind);
         List<SinkRecord> inBatch = new ArrayList<>();
         List<Rejection> rejected = new ArrayList<>();
@@ -63,11 +103,6 @@ public final class ClickLedgerSinkTask extends SinkTask {
         rejected.addAll(send(batch.build(), inBatch));
         // Only now, or each try during an outage would write the same dead letters again.
         rejections.keep(rejected);
-        for (SinkRecord record : records) {
-            settled.put(
-                    new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
-                    new OffsetAndMetadata(record.originalKafkaOffset() + 1));
-        }
     }
 
     /** Returns the rejected records, once all others are confirmed. */
@@ -101,9 +136,16 @@ public final class ClickLedgerSinkTask extends SinkTask {
         return offsets;
     }
 
+    /** Records with a changed topic may be settled after their partition has gone. That offset would move the group's back. */
+    @Override
+    public void open(Collection<TopicPartition> partitions) {
+        close(partitions);
+    }
+
     @Override
     public void close(Collection<TopicPartition> partitions) {
         partitions.forEach(settled::remove);
+        awaitingRetry.removeIf(position -> partitions.contains(position.partition));
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class FieldMapping {
 
     private final Batch.Kind kind;
     private final Map<String, JsonPointer> places = new LinkedHashMap<>();
+    private final JsonPointer costParent;
 
     /** Each renaming is {@code FIELD=NAME} or {@code FIELD=/JSON/POINTER}. */
     FieldMapping(Batch.Kind kind, List<String> renamings) {
@@ -52,6 +54,7 @@ final class FieldMapping {
             }
         }
         fields.forEach(field -> places.putIfAbsent(field, topLevel(field)));
+        costParent = places.getOrDefault("cost_micros", topLevel("cost_micros")).head();
     }
 
     private static JsonPointer topLevel(String name) {
@@ -94,25 +97,52 @@ final class FieldMapping {
             }
         });
         if (kind == Batch.Kind.VERDICTS) {
-            addOtherFields(record, item);
+            List<JsonPointer> taken = places.values().stream()
+                    .filter(place -> !record.at(place).isMissingNode())
+                    .toList();
+            addOtherFields(record, taken, item);
+        } else if (!item.hasNonNull("currency")
+                && (record.hasNonNull("currency") || record.at(costParent).hasNonNull("currency"))) {
+            // Without it, the cost would be billed in the cluster's currency.
+            throw passedOver("currency");
         }
         return item;
     }
 
-    /** The cluster refuses a verdict with a field such as dry_run or amount. Without that field, it would void a whole click. */
-    private void addOtherFields(ObjectNode record, ObjectNode verdict) {
-        record.remove(places.values().stream()
-                .filter(place -> !record.at(place).isMissingNode())
-                .map(JsonPointer::getMatchingProperty)
-                .toList());
-        record.forEachEntry((name, value) -> {
+    /**
+     * The cluster refuses a verdict with a field such as dry_run or amount. Without that field, it would void a whole click.
+     * It looks only at the top level, so the fields beside a nested one that is taken move up with it.
+     */
+    private void addOtherFields(JsonNode parent, List<JsonPointer> taken, ObjectNode verdict) {
+        for (int i = 0; parent.isArray() && i < parent.size(); i++) {
+            descend(String.valueOf(i), parent.path(i), taken, verdict);
+        }
+        parent.forEachEntry((name, value) -> {
+            if (descend(name, value, taken, verdict) || verdict.hasNonNull(name)) {
+                return;
+            }
             if (!places.containsKey(name)) {
                 verdict.set(name, value);
-            } else if (!value.isNull() && !verdict.hasNonNull(name)) {
-                throw invalid(
-                        "the record has " + name + ", but clickledger.fields takes that from " + places.get(name));
+            } else if (!value.isNull()) {
+                throw passedOver(name);
             }
         });
+    }
+
+    /** Returns false if nothing was taken from this child. */
+    private boolean descend(String name, JsonNode child, List<JsonPointer> taken, ObjectNode verdict) {
+        List<JsonPointer> within = taken.stream()
+                .map(place -> place.matchProperty(name))
+                .filter(Objects::nonNull)
+                .toList();
+        if (!within.stream().allMatch(JsonPointer::matches)) {
+            addOtherFields(child, within, verdict);
+        }
+        return !within.isEmpty();
+    }
+
+    private RejectedException passedOver(String field) {
+        return invalid("the record has " + field + ", but clickledger.fields takes that from " + places.get(field));
     }
 
     private static RejectedException invalid(String detail) {

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps rejected records in the dead-letter topic, or stops the task if there is none. */
 final class Rejections {
     private static final Logger LOG = LoggerFactory.getLogger(Rejections.class);
+    private static final int MAX_WRITES = 10;
 
     private final @Nullable ErrantRecordReporter deadLetters;
 
@@ -41,11 +42,26 @@ final class Rejections {
                     + " set errors.tolerance=all and errors.deadletterqueue.topic.name");
         }
         rejections.stream().collect(groupingBy(rejection -> rejection.why.code)).forEach(Rejections::log);
-        List<Future<Void>> writes = rejections.stream()
-                .map(rejection -> topic.report(rejection.record, rejection.why))
-                .toList();
+        List<Future<Void>> writes =
+                rejections.stream().map(rejection -> write(topic, rejection)).toList();
         // Connect waits for these too, but if one fails, it commits the offset as it stops the task.
         writes.forEach(Rejections::await);
+    }
+
+    /**
+     * Connect reports a write that has already ended as a success, even if the producer refused it. So only one that is
+     * still under way can be believed. A good write seldom ends that soon, and a refused one always does.
+     */
+    private static Future<Void> write(ErrantRecordReporter topic, Rejection rejection) {
+        for (int i = 0; i < MAX_WRITES; i++) {
+            Future<Void> write = topic.report(rejection.record, rejection.why);
+            if (!write.isDone()) {
+                return write;
+            }
+        }
+        throw new ConnectException("the record in " + rejection + " could not be written to the dead-letter topic;"
+                + " the worker's log has the cause. Check that the worker may write to that topic, and that"
+                + " producer.override.max.request.size is large enough, and restart the task");
     }
 
     private static void log(String code, List<Rejection> alike) {

@@ -38,6 +38,9 @@ final class SinkSettings extends AbstractConfig {
     private static final String TIMEOUT_MS = PREFIX + "timeout.ms";
     private static final String TOLERANCE = "errors.tolerance";
     private static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
+    private static final String ISOLATION = "consumer.override.isolation.level";
+    private static final String AUTO_COMMIT = "consumer.override.enable.auto.commit";
+    private static final String OFFSET_RESET = "consumer.override.auto.offset.reset";
 
     private SinkSettings(Map<String, String> given) {
         super(definition(), given, false);
@@ -94,7 +97,21 @@ final class SinkSettings extends AbstractConfig {
         if (toleratesErrors(given) && text(given, DEAD_LETTER_TOPIC).isEmpty()) {
             refuse.accept(TOLERANCE, "'all' would drop bad records, so set " + DEAD_LETTER_TOPIC + " too");
         }
+        validateConsumer(given, refuse);
         return new ArrayList<>(values.values());
+    }
+
+    /** A connector can neither configure its consumer nor see the worker's settings. */
+    private static void validateConsumer(Map<String, String> given, BiConsumer<String, String> refuse) {
+        if (!text(given, ISOLATION).equals("read_committed")) {
+            refuse.accept(ISOLATION, "set it to read_committed, or the records of aborted transactions would count");
+        }
+        if (text(given, AUTO_COMMIT).equalsIgnoreCase("true")) {
+            refuse.accept(AUTO_COMMIT, "remove it, or records would be committed before they are confirmed");
+        }
+        if (!List.of("", "earliest", "none").contains(text(given, OFFSET_RESET))) {
+            refuse.accept(OFFSET_RESET, "remove it, or a restart before a partition's first commit would skip records");
+        }
     }
 
     private static boolean passes(String name, Runnable use, BiConsumer<String, String> refuse) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -41,10 +42,22 @@ class ClickLedgerSinkTaskTest {
     private final ClickLedgerSinkTask task = new ClickLedgerSinkTask();
     private final Map<String, String> settings = new HashMap<>();
     private final List<String> deadLetters = new ArrayList<>();
-    private CompletableFuture<Void> deadLetterWrite = CompletableFuture.completedFuture(null);
+    private boolean brokerRefuses;
+    private int writesThatEndAtOnce;
     private HttpServer node;
     private volatile boolean shardIsDown = true;
     private long nextOffset;
+
+    /** Ends when the task waits for it. */
+    private final class WriteUnderWay extends CompletableFuture<Void> {
+        @Override
+        public Void get() throws ExecutionException {
+            if (brokerRefuses) {
+                throw new ExecutionException(new IOException());
+            }
+            return null;
+        }
+    }
 
     @BeforeEach
     void prepare() throws IOException {
@@ -53,11 +66,12 @@ class ClickLedgerSinkTaskTest {
         node.start();
         settings.put("clickledger.urls", "http://127.0.0.1:" + node.getAddress().getPort());
         settings.put("clickledger.token", "secret");
+        settings.put("consumer.override.isolation.level", "read_committed");
         settings.put("errors.tolerance", "all");
         settings.put("errors.deadletterqueue.topic.name", "dead");
         ErrantRecordReporter reporter = (record, why) -> {
             deadLetters.add(record.kafkaOffset() + " " + why.getMessage());
-            return deadLetterWrite;
+            return writesThatEndAtOnce-- > 0 ? CompletableFuture.completedFuture(null) : new WriteUnderWay();
         };
         task.initialize((SinkTaskContext) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -130,8 +144,49 @@ class ClickLedgerSinkTaskTest {
 
     @Test
     void aFailedDeadLetterStopsTheTask() {
-        deadLetterWrite = CompletableFuture.failedFuture(new IOException());
+        brokerRefuses = true;
         assertStops("could not be written to the dead-letter topic");
+    }
+
+    @Test
+    void aDeadLetterThatTheProducerRefusesAtOnceStopsTheTask() {
+        writesThatEndAtOnce = Integer.MAX_VALUE;
+        assertStops("clicks-3 at offset 1 (too_old: why) could not be written to the dead-letter topic");
+    }
+
+    @Test
+    void aDeadLetterWhoseOutcomeIsHiddenIsWrittenAgain() {
+        writesThatEndAtOnce = 1;
+        task.start(settings);
+        task.put(records("too_old"));
+        assertThat(deadLetters).containsExactly("0 too_old: why", "0 too_old: why");
+        assertThat(committable()).containsExactly(1L);
+    }
+
+    @Test
+    void noCommitPassesUnconfirmedRecordsThatConnectDrops() {
+        failToConfirmARecord();
+        task.close(List.of(new TopicPartition("routed", 3)));
+
+        assertThatThrownBy(() -> task.put(List.of(record(null))))
+                .isExactlyInstanceOf(ConnectException.class)
+                .hasMessageContaining("dropped unconfirmed records");
+        assertThat(committable()).isEmpty();
+    }
+
+    @Test
+    void aRevokedPartitionsRecordsNeedNotComeAgainAndLeaveNoOffset() {
+        failToConfirmARecord();
+        task.close(List.of(PARTITION));
+        task.put(List.of(record(null)));
+        task.open(List.of(PARTITION));
+        assertThat(committable()).isEmpty();
+    }
+
+    private void failToConfirmARecord() {
+        settings.put("clickledger.timeout.ms", "100");
+        task.start(settings);
+        assertThatThrownBy(() -> task.put(records("down"))).isInstanceOf(RetriableException.class);
     }
 
     @Test
@@ -150,6 +205,10 @@ class ClickLedgerSinkTaskTest {
             clickledger.fields | id=click_id | is not FIELD=NAME
             clickledger.fields | click_id | is not FIELD=NAME
             clickledger.fields | ad_id=a,ad_id=b | given twice
+            consumer.override.isolation.level | | aborted transactions
+            consumer.override.isolation.level | read_uncommitted | aborted transactions
+            consumer.override.enable.auto.commit | TRUE | before they are confirmed
+            consumer.override.auto.offset.reset | latest | would skip records
             clickledger.url | x | no such setting
             errors.deadletterqueue.topic.name | ' ' | would drop bad records
             """)

@@ -116,6 +116,36 @@ class FieldMappingTest {
     }
 
     @Test
+    void aNestedVerdictKeepsThemToo() {
+        assertThat(item(
+                        VERDICTS,
+                        "{'dry_run':null,'a':{'dry_run':true,'b':{'id':'c','percent':5}}}",
+                        "click_id=/a/b/id"))
+                .isEqualTo("{'click_id':'c','dry_run':true,'percent':5}");
+        assertThat(item(VERDICTS, "{'a':[{'id':'c','percent':5}],'percent':null}", "click_id=/a/0/id"))
+                .isEqualTo("{'click_id':'c','percent':5}");
+        assertThatThrownBy(() -> item(VERDICTS, "{'a':{'id':'c','advertiser_id':7}}", "click_id=/a/id"))
+                .hasMessageContaining("takes that from /advertiser_id");
+    }
+
+    @Test
+    void aClicksCurrencyIsNotLeftBehind() {
+        String click = "{'price':{'micros':5,'currency':'JPY'}}";
+        assertThat(item(CLICKS, click, "cost_micros=/price/micros", "currency=/price/currency"))
+                .isEqualTo("{'cost_micros':5,'currency':'JPY'}");
+        assertThatThrownBy(() -> item(CLICKS, click, "cost_micros=/price/micros"))
+                .hasMessageContaining("takes that from /currency");
+        assertThatThrownBy(() -> item(CLICKS, "{'currency':'JPY'}", "currency=unit"))
+                .hasMessageContaining("takes that from /unit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.00", "9007199254740993"})
+    void aDecimalKeepsItsDigits(String cost) {
+        assertThat(item(CLICKS, Map.of("cost_micros", new BigDecimal(cost)))).isEqualTo("{'cost_micros':" + cost + "}");
+    }
+
+    @Test
     void anItemThatFitsNoBatchIsRejected() {
         assertThatThrownBy(() -> item(CLICKS, Map.of("source", "x".repeat(Batch.MAX_BYTES))))
                 .isInstanceOf(RejectedException.class)

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -34,6 +35,7 @@ class RealKafkaTest {
     private static final Instant NOW = Instant.parse("2027-03-01T12:00:00Z");
     private static final JsonMapper JSON = new JsonMapper();
     private static final int VOIDS = 100;
+    private static final String ISOLATION = "consumer.override.isolation.level";
 
     @AutoClose
     private final HttpClient http =
@@ -56,6 +58,7 @@ class RealKafkaTest {
                 sendVerdicts();
                 checkTheDeadLetters();
                 checkTheSeal();
+                aDeadLetterThatIsTooLargeStopsTheTaskUntilItFits();
             }
         }
     }
@@ -81,6 +84,9 @@ class RealKafkaTest {
         sink.put("clickledger.field", "source=site");
         assertThat(configure(sink, 400)).contains("clickledger.field: there is no such setting");
         sink.remove("clickledger.field");
+        sink.remove(ISOLATION);
+        assertThat(configure(sink, 400)).contains(ISOLATION + ": set it to read_committed");
+        sink.put(ISOLATION, "read_committed");
         configure(sink, 200);
         topics.send("clicks", "bad future", click("future", NOW.plus(Duration.ofHours(1)), 1));
         topics.send("clicks", "bad cost", click("cost", NOW, -1));
@@ -212,6 +218,27 @@ class RealKafkaTest {
         }
     }
 
+    private void aDeadLetterThatIsTooLargeStopsTheTaskUntilItFits() throws Exception {
+        Map<String, String> sink =
+                JSON.readValue(worker("GET", "clicks/config", "").body(), new TypeReference<>() {});
+        sink.put("name", "large");
+        sink.put("topics", "large");
+        sink.put("producer.override.max.request.size", "5000");
+        topics.create("large");
+        topics.send("large", "bad large", "x".repeat(10_000));
+        configure(sink, 200);
+        eventually()
+                .untilAsserted(
+                        () -> assertThat(worker("GET", "large/status", "").body())
+                                .contains("FAILED", "at offset 0", "could not be written to the dead-letter topic"));
+        assertThat(topics.committed("large")).isZero();
+
+        sink.remove("producer.override.max.request.size");
+        configure(sink, 200);
+        awaitAllCommitted("large");
+        assertThat(topics.read("dead")).map(ConsumerRecord::key).contains("bad large");
+    }
+
     private void awaitProgress() {
         long size = topics.size("clicks");
         eventually().until(() -> topics.committed("clicks") > size + 1000);
@@ -231,6 +258,8 @@ class RealKafkaTest {
                 topic,
                 "tasks.max",
                 "2",
+                ISOLATION,
+                "read_committed",
                 "clickledger.urls",
                 String.join(",", stack.nodeUrls()),
                 "clickledger.token",
