@@ -25,6 +25,13 @@ differs between replicas.
 Summing is done by the reads themselves, a million entries at a time, in their token's turn. So there is no background job to start, bound or cancel. When room runs out, a later day
 displaces an earlier one. By least recent use, two followers could have displaced each other's days for ever.
 
+## Two wrong guesses
+
+- **That views only move forward.** A step read only the run that held its slice's first publish. But reads take their view before their turn, so a slice that was begun
+  in a merged run could go on in the runs from before the merge. It skipped all but the first, and totals stayed too low. A step now reads every run that overlaps its slice.
+- **That a node leads one shard.** Each shard could take a sixth of the heap. One read of 15 million ads ended a node with 12 shards and 1,280 MB. The sixth is now divided
+  among a node's ledger replicas, and the same read gets 429. One pool for the node would hold more while leaders are spread evenly, but a day that fitted could stop fitting in a failover.
+
 ## The role
 
 A new enum constant used to need new records for all that hold it, which is eight for a token's role. `@Since` now marks a constant too. A record that holds it gets

@@ -40,7 +40,7 @@ public final class Replicas {
                         new ParquetArchive(),
                         ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
                         config.heapBytes() / 8 / clickReplicasPerNode(config));
-            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(sharedHeapBytes(config)));
+            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, ledgerLimits(config));
             case CONTROL ->
                 ControlReplica.factory(
                         Map.of(
@@ -54,6 +54,11 @@ public final class Replicas {
         };
     }
 
+    private static LedgerLimits ledgerLimits(NodeConfig config) {
+        int shards = config.spec().initialMap().ledgerShards().size();
+        return LedgerLimits.forHeap(sharedHeapBytes(config), replicasPerNode(config, shards));
+    }
+
     /** What the shares of segments and of ledgers are taken from. They would not fit a small heap beside the fixed needs. */
     private static long sharedHeapBytes(NodeConfig config) {
         long fixedBytes = FIXED_NODE_BYTES + FIXED_REPLICA_BYTES * clickReplicasPerNode(config);
@@ -61,11 +66,13 @@ public final class Replicas {
     }
 
     private static int clickReplicasPerNode(NodeConfig config) {
+        return replicasPerNode(config, config.spec().initialMap().clickShards().size());
+    }
+
+    private static int replicasPerNode(NodeConfig config, int shards) {
         try {
             Roster roster = RosterCopy.read(config);
-            return Math.ceilDiv(
-                    config.spec().initialMap().clickShards().size() * roster.replicas(),
-                    roster.seats().size());
+            return Math.ceilDiv(shards * roster.replicas(), roster.seats().size());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

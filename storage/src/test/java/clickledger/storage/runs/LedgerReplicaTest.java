@@ -246,7 +246,7 @@ class LedgerReplicaTest {
 
     @Test
     void aBacklogOfNewKeysIsPublishedInPartsWhileSummingTrails() {
-        shard = shard(1, false, LedgerLimits.forHeap(64 << 20));
+        shard = shard(1, false, LedgerLimits.forHeap(64 << 20, 1));
         shard.loop().holdBackground(true);
         send(
                 NOON_MS + 1,

@@ -54,7 +54,7 @@ class ManyAdsTest {
     public static void main(String[] args) {
         TestShard shard = new TestShard(
                 TestShard.spec("UTC", NOON_MS, 1, true),
-                LedgerLimits.forHeap(HEAP_MB << 20),
+                LedgerLimits.forHeap(HEAP_MB << 20, 1),
                 new DiskFileStore(Path.of(args[0])));
         long number = 0;
         for (int first = 1; first <= ADS; first += BATCH_ADS) {

@@ -4,13 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.SpendReads.Place;
 import clickledger.core.ledger.SpendReads.ReadSpend;
 import clickledger.core.ledger.SpendReads.Spend;
+import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.spend.SpendCache;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.model.ByShard;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reads of spend cost, in steps and in room. {@link LedgerPropertyTest} checks their figures. */
 class SpendTest {
@@ -64,6 +75,16 @@ class SpendTest {
         assertThat(steps).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 9, 64})
+    void aNodeThatLeadsAllItsShardsGivesSpendUnderAFifthOfItsHeap(int replicas) {
+        long heapBytes = 4L << 30;
+        long bytesAnAd = 90;
+
+        assertThat(bytesAnAd * LedgerLimits.forHeap(heapBytes, replicas).spendAds() * replicas)
+                .isBetween(heapBytes / 6, heapBytes / 5);
+    }
+
     @Test
     void aDayThatNobodyReadsIsForgotten() {
         click(TODAY, 1, 100);
@@ -79,6 +100,37 @@ class SpendTest {
     void aPlaceAheadOfTheLedgerIsRefused() {
         click(TODAY, 1, 1);
         assertThatThrownBy(() -> read(TODAY, Place.before(3))).hasMessageContaining("start again");
+    }
+
+    /** Reads run on several threads, so one that took its view before a merge may come after one that took it since. */
+    @Test
+    void aStepInAViewFromBeforeAMergeLosesNoEntries() {
+        RunStore store = new PackedRunStore(new MemoryFileStore(), (_, _) -> {});
+        List<Run> runs = List.of(aClickOnTenAds(store, 1), aClickOnTenAds(store, 2));
+        SpendCache cache = new SpendCache(shard.spec().calendar(), 1000, 12);
+        ReadSpend read = new ReadSpend(TODAY, Place.START, 100);
+
+        assertThat(cache.read(new View(List.of(store.merge(runs)), NOON_MS), read, 0))
+                .isEqualTo(Spend.UNFINISHED);
+
+        assertThat(cache.read(new View(runs, NOON_MS), read, 0).ads())
+                .extracting(ad -> ad.total().clicks())
+                .hasSize(10)
+                .containsOnly(2L);
+    }
+
+    private static Run aClickOnTenAds(RunStore store, long publish) {
+        RunStore.Packer packer = store.pack();
+        for (int ad = 1; ad <= 10; ad++) {
+            Row entry = new Row();
+            entry.setWindow(1, ad, TODAY * 1440);
+            entry.period = TODAY;
+            entry.publish = publish;
+            entry.entries = 1;
+            entry.clicks = 1;
+            packer.add(entry);
+        }
+        return packer.finish(new Publish(publish, NOON_MS, NOON_MS, ByShard.none(), List.of(), 0, List.of(), 0));
     }
 
     private void click(int day, int firstAd, int lastAd) {

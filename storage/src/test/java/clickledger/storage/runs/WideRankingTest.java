@@ -155,7 +155,7 @@ class WideRankingTest {
 
     @Test
     void adsThatAreTooManyToHoldAreRankedAlike() {
-        TestShard small = new TestShard(shard.spec(), LedgerLimits.forHeap(64 << 20));
+        TestShard small = new TestShard(shard.spec(), LedgerLimits.forHeap(64 << 20, 1));
         shard.log.forEach(small::append);
         small.loop().run(0);
         shard = small;

@@ -31,13 +31,17 @@ public record LedgerLimits(
     private static final long AMPLE_HEAP_BYTES = 2L << 30;
     private static final int HEAP_BYTES_PER_SPEND_AD = 512;
 
-    public static final LedgerLimits DEFAULT = forHeap(AMPLE_HEAP_BYTES);
+    public static final LedgerLimits DEFAULT = forHeap(AMPLE_HEAP_BYTES, 1);
 
     /** For tests and simulations: a few batches reach every limit. */
     public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4, 1000, 8);
 
-    /** A small heap costs more publishes, and slower rankings of the largest advertisers. */
-    public static LedgerLimits forHeap(long heapBytes) {
+    /**
+     * A small heap costs more publishes, and slower rankings of the largest advertisers.
+     *
+     * @param replicas of ledger shards on this heap, which may all come to lead and hold spend
+     */
+    public static LedgerLimits forHeap(long heapBytes, int replicas) {
         double share = Math.min(1, (double) heapBytes / AMPLE_HEAP_BYTES);
         return new LedgerLimits(
                 64 << 20,
@@ -49,7 +53,7 @@ public record LedgerLimits(
                 100_000_000,
                 100_000,
                 (int) (300_000 * share),
-                Math.clamp(heapBytes / HEAP_BYTES_PER_SPEND_AD, 1, 1 << 28),
+                Math.clamp(heapBytes / HEAP_BYTES_PER_SPEND_AD / replicas, 1, 1 << 28),
                 1_000_000);
     }
 }

@@ -10,7 +10,9 @@ import java.util.List;
 
 /** Millions of ads' sums, with no object an ad. Each ad has a slot, numbered from 0, in pages that are never copied. */
 final class AdSums {
-    private static final int PAGE_BITS = 10;
+    /** Pages are small because room is counted in ads, and each day that is read takes at least one page. */
+    private static final int PAGE_BITS = 6;
+
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
     /** A slot is seven longs. */

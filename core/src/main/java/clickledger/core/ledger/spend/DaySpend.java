@@ -6,12 +6,11 @@ import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
 
 /**
  * Sums one day's entries into a {@link SpendList}, in short steps. Like the feed, it goes through slices of publishes, each in
- * key order. A slice ends where a run ended when it was begun, so a step can go on in a view in which that run has been merged.
+ * key order. A slice ends where a run ended when it was begun, and may go on in a view from before or after any merge.
  */
 final class DaySpend {
     private final TimeRange day;
@@ -40,12 +39,11 @@ final class DaySpend {
         }
         rowsLeft = rows;
         while (list.throughPublish() < view.lastPublish()) {
-            Run run = view.runOf(list.throughPublish() + 1);
             if (sliceEnd == list.throughPublish()) {
-                sliceEnd = run.summary().lastPublish();
+                sliceEnd = view.runOf(sliceEnd + 1).summary().lastPublish();
                 at.setKey(0, 0, 0, 0);
             }
-            if (mayHaveDay(run.summary()) && !sumSlice(run.entries(), mostAds)) {
+            if (!sumSlice(view.entries(this::mayAddToSlice), mostAds)) {
                 return false;
             }
             list.order(sliceEnd);
@@ -58,8 +56,11 @@ final class DaySpend {
         return new Spend(watermarkMs, list.after(after, limit + 1), true).cutTo(limit);
     }
 
-    private boolean mayHaveDay(RunSummary run) {
-        return run.firstMinute() * Row.MINUTE_MS < day.toMs() && run.lastMinute() * Row.MINUTE_MS >= day.fromMs();
+    private boolean mayAddToSlice(RunSummary run) {
+        return run.lastPublish() > list.throughPublish()
+                && run.firstPublish() <= sliceEnd
+                && run.firstMinute() * Row.MINUTE_MS < day.toMs()
+                && run.lastMinute() * Row.MINUTE_MS >= day.fromMs();
     }
 
     /** Says whether it got to the slice's end. It stops only between two windows, since a cursor can seek no finer. */
