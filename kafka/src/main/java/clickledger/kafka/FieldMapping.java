@@ -1,5 +1,7 @@
 package clickledger.kafka;
 
+import org.apache.kafka.connect.data.Date;
+import java.time.LocalDate;
 import clickledger.client.Batch;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -156,6 +158,10 @@ final class FieldMapping {
             for (Field field : struct.schema().fields()) {
                 // In an optional field, null is a value, which the schema's default must not replace.
                 Object value = field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
+                // As a number, a day would pass for its midnight.
+                if (value instanceof java.util.Date day && Date.LOGICAL_NAME.equals(field.schema().name())) {
+                    value = LocalDate.ofEpochDay(Date.fromLogical(field.schema(), day)).toString();
+                }
                 context.defaultSerializeProperty(field.name(), value, json);
             }
             json.writeEndObject();
