@@ -20,7 +20,7 @@ five kinds of senders, and senders that share the leap or don't.
 | Any one click pulls, after 15 steady minutes | One phone with a wrong date does it, when the cluster's clocks are wrong too: 6 cases. |
 | A tenth of the recent attempts pull, after 15 steady minutes | No stall. The future is sealed only when the senders share the wrong time for over 15 minutes after a full stop: 30 cases. **Built.** |
 
-`PullTest` runs the real code through the model's 720 combinations that have a leap, and has each counter-example as a script.
+`ClockCatchUpTest` runs the real code through the model's 720 combinations that have a leap, and has each counter-example as a script.
 Not modelled, and resting on reasoning: that pulling ends a day after the first attempt, and that a `local` cluster always pulls.
 
 ## Where the time lives

@@ -24,10 +24,10 @@ with a sender that retries every 20 s. A longer hold for refused clicks alone wo
 **Costs.** Each 23.5 h of an outage after the first take a minute. So on a `local` cluster the first click after a weekend now gets
 `retry` for 2 minutes, unless the time is confirmed. `sendersThatShareALeapPullOnlyAfterFifteenMinutes` therefore gives its three days 6 minutes, not 2; its bound of 14 minutes stays, and it asserts the steps.
 
-**Tests.** `PullTest.aBacklogOfDaysThatIsAllInFlightLosesNothing` and `liveClicksDoNotPullPastASenderThatIsStillWorkingThroughItsBacklog`.
+**Tests.** `ClockCatchUpTest.aBacklogOfDaysThatIsAllInFlightLosesNothing` and `liveClicksDoNotPullPastASenderThatIsStillWorkingThroughItsBacklog`.
 
 ## The pull that ended with a lag left
 
-The same check suspected it, and `PullTest.pullingGoesOnWhileALagIsLeft` showed it: one old click began the day of pulling, and a sender that came
+The same check suspected it, and `ClockCatchUpTest.pullingGoesOnWhileALagIsLeft` showed it: one old click began the day of pulling, and a sender that came
 two days later got `retry` until an operator acted. The day no longer runs down while the lag is over 5 minutes. The cost: machines whose clocks
 stay wrong after a full stop can be followed for as long as they do, if the senders come to share their time.

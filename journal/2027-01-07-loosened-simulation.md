@@ -18,7 +18,7 @@ These were as strict as before:
 - In `Writers`, a later copy of an id that was put off must be put off too, though it is not early itself. So `checkEarly` would be wrong for it. It has one permitted answer, as every item has, and is judged in full when it is sent again.
 - `scrub.rate=16m` is the default. The simulation now names the default itself.
 - `DiskFaults.awaitStatus` keeps its node unsound, and `awaitRecovery` fails 90 s after the faults end if one still is. That is every harm's deadline.
-- `PullTest.sendersThatShareALeapPullOnlyAfterFifteenMinutes` still allows no pull for 14 minutes, and demands one 2 minutes later. The further 4 minutes are for three days at the new limit of 23.5 h a minute, which it checks in each.
+- `ClockCatchUpTest.sendersThatShareALeapPullOnlyAfterFifteenMinutes` still allows no pull for 14 minutes, and demands one 2 minutes later. The further 4 minutes are for three days at the new limit of 23.5 h a minute, which it checks in each.
 
 **Cost.** Every seed takes another course.
 

@@ -12,6 +12,6 @@ than it had come. After 17 minutes the time leapt, and 2,597 clicks were lost to
 Watching whether the old clicks themselves advance lost too: their sample jitters by minutes.
 
 **Why no rule can do it.** For any length of time, a backlog that gains nothing offers the very clicks that a steady share does. A rule that ends the hold by then loses that backlog, and one that doesn't holds the live clicks.
-Both can't be taken at once: they are over 24 h apart, and a stamp makes only one of them valid. Only the operator knows which it is. `PullTest.aBacklogThatGainsNothingForAnHourStillLosesNothing` has the first hour of the test below, and the opposite demand.
+Both can't be taken at once: they are over 24 h apart, and a stamp makes only one of them valid. Only the operator knows which it is. `ClockCatchUpTest.aBacklogThatGainsNothingForAnHourStillLosesNothing` has the first hour of the test below, and the opposite demand.
 
-**Test.** `PullTest.aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood`, expected to fail.
+**Test.** `ClockCatchUpTest.aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood`, expected to fail.

@@ -31,6 +31,6 @@ The runs that are told here were made on a busy machine.
 | The audit line of a rule's retraction lacks the rule | fixed | Shown on real nodes by its test. [audit-line-of-a-retraction](2027-01-07-audit-line-of-a-retraction.md) |
 | `explain` says "no invoice for it yet" of a sealed day | fixed | `Explanation` now says that the day is sealed. That was read; a void and a retraction that cancel were not run again. [billed-click-told-as-uncounted](2027-01-07-billed-click-told-as-uncounted.md) |
 | Refusals of nanoseconds or `1.78048E+12` don't name the cause | fixed | [file-forms](2027-01-07-file-forms.md) |
-| The pull ends a day after the first attempt | fixed | `PullTest.pullingGoesOnWhileALagIsLeft` was run again. [backlog-lost-to-the-pull](2027-01-07-backlog-lost-to-the-pull.md) |
+| The pull ends a day after the first attempt | fixed | `ClockCatchUpTest.pullingGoesOnWhileALagIsLeft` was run again. [backlog-lost-to-the-pull](2027-01-07-backlog-lost-to-the-pull.md) |
 | Two nodes of five can confirm a time | fixed | In unit tests only. [leads-on-time](2027-01-07-leads-on-time.md) |
 | With every `clock` file lost, `backup` misses the leap | fixed | [leads-on-time](2027-01-07-leads-on-time.md), [lost-clock-files](2027-01-07-lost-clock-files.md) |

@@ -33,4 +33,4 @@ tells that from a true outage. Sparse right traffic allows a lead of at most 60 
 **Costs.** Traffic that begins more than 15 minutes after the start waits up to 5 minutes more, and a lone click up to 15. While the time lags and
 a click is early, each attempt costs a checksum. With no lag nothing changed.
 
-**Tests.** `PullTest.wronglyDatedClicksDoNotPullHoweverOftenTheyAreRetried` and `aNodeThatLedForAMomentDoesNotPullByWhatItSawThen`.
+**Tests.** `ClockCatchUpTest.wronglyDatedClicksDoNotPullHoweverOftenTheyAreRetried` and `aNodeThatLedForAMomentDoesNotPullByWhatItSawThen`.

@@ -1,13 +1,13 @@
 package clickledger.kafka;
 
-import org.apache.kafka.connect.data.Date;
-import java.time.LocalDate;
 import clickledger.client.Batch;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +159,10 @@ final class FieldMapping {
                 // In an optional field, null is a value, which the schema's default must not replace.
                 Object value = field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
                 // As a number, a day would pass for its midnight.
-                if (value instanceof java.util.Date day && Date.LOGICAL_NAME.equals(field.schema().name())) {
-                    value = LocalDate.ofEpochDay(Date.fromLogical(field.schema(), day)).toString();
+                if (value instanceof java.util.Date day
+                        && Date.LOGICAL_NAME.equals(field.schema().name())) {
+                    value = LocalDate.ofEpochDay(Date.fromLogical(field.schema(), day))
+                            .toString();
                 }
                 context.defaultSerializeProperty(field.name(), value, json);
             }

@@ -78,7 +78,9 @@ class FieldMappingTest {
 
     @Test
     void aDayIsNotTakenForItsMidnight() {
-        Schema schema = SchemaBuilder.struct().field("event_time", org.apache.kafka.connect.data.Date.SCHEMA).build();
+        Schema schema = SchemaBuilder.struct()
+                .field("event_time", org.apache.kafka.connect.data.Date.SCHEMA)
+                .build();
         Struct click = new Struct(schema).put("event_time", Date.from(Instant.parse("2027-01-05T00:00:00Z")));
 
         assertThat(item(CLICKS, click)).isEqualTo("{'event_time':'2027-01-05'}");

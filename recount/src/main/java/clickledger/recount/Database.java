@@ -80,7 +80,7 @@ public final class Database implements AutoCloseable {
         execute("SET enable_external_file_cache = false");
         // With the default, the other threads stall while Java reads a result.
         execute("SET streaming_buffer_size = '16MB'");
-        // For Headway.
+        // For RecountProgress.
         execute("SET enable_progress_bar_print = false; SET enable_progress_bar = true; SET progress_bar_time = 0");
     }
 
@@ -120,10 +120,10 @@ public final class Database implements AutoCloseable {
         values.put(name, value instanceof Long ? "(" + value + "::BIGINT)" : value.toString());
     }
 
-    /** One statement at a time, since the driver would run all but the last with no sign of their {@link Headway}. */
+    /** One statement at a time, since the driver would run all but the last with no sign of their {@link RecountProgress}. */
     public void execute(String sql) {
         try (Statement statement = statement()) {
-            Headway.during(statement, () -> {
+            RecountProgress.during(statement, () -> {
                 for (String one : statementsOf(expand(sql))) {
                     statement.execute(one);
                 }
@@ -136,10 +136,10 @@ public final class Database implements AutoCloseable {
     /** For a small result, which it holds whole. */
     public void query(String sql, RowReader reader) {
         try (Statement statement = statement()) {
-            Headway.during(statement, () -> {
+            RecountProgress.during(statement, () -> {
                 try (ResultSet rows = statement.executeQuery(expand(sql))) {
                     while (rows.next()) {
-                        Headway.step(Headway.BLOCK);
+                        RecountProgress.step(RecountProgress.BLOCK);
                         reader.read(rows);
                     }
                 }

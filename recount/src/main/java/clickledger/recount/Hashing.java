@@ -41,7 +41,7 @@ public final class Hashing {
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
                 digest.update(buffer, 0, read);
-                Headway.step(Headway.BLOCK);
+                RecountProgress.step(RecountProgress.BLOCK);
             }
         } catch (NoSuchFileException _) {
             throw new BrokenArchiveException(file.getFileName().toString(), "is missing");

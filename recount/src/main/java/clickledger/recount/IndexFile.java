@@ -98,7 +98,7 @@ final class IndexFile implements Closeable {
         byte[] stored = new byte[length];
         file.seek(offset);
         file.readFully(stored);
-        Headway.step(Headway.PAGE);
+        RecountProgress.step(RecountProgress.PAGE);
         ByteBuffer bytes = ByteBuffer.wrap(stored);
         if (bytes.getInt() != checksum(bytes)) {
             throw new IOException("an index fails its checksum at byte " + offset);
@@ -173,7 +173,7 @@ final class IndexFile implements Closeable {
             while (bytes.hasRemaining()) {
                 out.write(bytes);
             }
-            Headway.step(Headway.PAGE);
+            RecountProgress.step(RecountProgress.PAGE);
         }
 
         private static ByteBuffer newBlock() {

@@ -115,7 +115,7 @@ public final class PageReader implements AutoCloseable {
         byte[] bytes = new byte[length];
         file.seek(offset);
         file.readFully(bytes);
-        Headway.step(Headway.PAGE);
+        RecountProgress.step(RecountProgress.PAGE);
         return bytes;
     }
 

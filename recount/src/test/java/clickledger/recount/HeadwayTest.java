@@ -21,7 +21,7 @@ class HeadwayTest {
     private static final int ROWS_A_CHUNK = 2048;
 
     private final Semaphore chunks = new Semaphore(0);
-    private final CompletableFuture<Headway> watched = new CompletableFuture<>();
+    private final CompletableFuture<RecountProgress> watched = new CompletableFuture<>();
 
     /** Only DuckDB's own thread is held up. The caller's spins meanwhile, so its CPU time would pass for headway. */
     @ParameterizedTest
@@ -31,7 +31,7 @@ class HeadwayTest {
         CompletableFuture<Boolean> isHeld = new CompletableFuture<>();
         Thread caller = Thread.ofPlatform().start(() -> scan(folder, beginsAScript, isHeld));
         try {
-            Headway headway = watched.join();
+            RecountProgress headway = watched.join();
             isHeld.join();
             Set<Long> marks = new HashSet<>();
             for (int round = 0; round < 2; round++) {
@@ -52,7 +52,7 @@ class HeadwayTest {
 
     private void scan(Path folder, boolean beginsAScript, CompletableFuture<Boolean> isHeld) {
         Thread caller = Thread.currentThread();
-        watched.complete(Headway.watchThisThread());
+        watched.complete(RecountProgress.watchThisThread());
         try (Database database = new Database(new Limits(2, 256 << 20, 0), folder)) {
             Path file = folder.resolve("rows.parquet");
             database.execute("COPY (FROM range(%d)) TO %s (ROW_GROUP_SIZE %d)"

@@ -333,7 +333,7 @@ public final class RaftMember {
         });
     }
 
-    void receive(int fromNode, Letter letter) {
+    void receive(int fromNode, RaftEnvelope letter) {
         if (letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
             return;
         }
@@ -444,7 +444,7 @@ public final class RaftMember {
         if (disk.isVouchedForBy(to.node())) {
             sender.send(
                     to.node(),
-                    new Letter(shard, self().incarnation(), to.incarnation(), disk.mark(), fitness, message));
+                    new RaftEnvelope(shard, self().incarnation(), to.incarnation(), disk.mark(), fitness, message));
         }
     }
 

@@ -41,7 +41,7 @@ public final class RaftNetwork {
     private record Route(int node, boolean urgent) {}
 
     private static final class Pending {
-        final List<Letter> letters = new ArrayList<>();
+        final List<RaftEnvelope> letters = new ArrayList<>();
         long sizeBytes;
     }
 
@@ -51,8 +51,8 @@ public final class RaftNetwork {
         this.loop = loop;
         this.transport = transport;
         this.fellows = fellows;
-        transport.serve(Letters.class, (from, letters) -> {
-            List<Letter> unpacked = letters.unpack();
+        transport.serve(RaftBatch.class, (from, letters) -> {
+            List<RaftEnvelope> unpacked = letters.unpack();
             loop.execute(() -> deliver(from, unpacked));
             return CompletableFuture.completedFuture(Done.DONE);
         });
@@ -99,7 +99,7 @@ public final class RaftNetwork {
     }
 
     /** Entries take the lane for data, so that they never hold up a vote or a heartbeat. */
-    void send(int node, Letter letter, long payloadBytes) {
+    void send(int node, RaftEnvelope letter, long payloadBytes) {
         if (pending.isEmpty()) {
             loop.execute(this::flush);
         }
@@ -119,11 +119,11 @@ public final class RaftNetwork {
     }
 
     private void post(Route route, Pending waiting) {
-        transport.send(route.node(), Letters.of(route.urgent(), waiting.letters));
+        transport.send(route.node(), RaftBatch.of(route.urgent(), waiting.letters));
     }
 
-    private void deliver(int fromNode, List<Letter> letters) {
-        for (Letter letter : letters) {
+    private void deliver(int fromNode, List<RaftEnvelope> letters) {
+        for (RaftEnvelope letter : letters) {
             RaftMember member = members.get(letter.shard());
             if (member != null) {
                 member.receive(fromNode, letter);

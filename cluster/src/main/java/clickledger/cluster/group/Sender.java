@@ -23,7 +23,7 @@ final class Sender {
     private final Consumer<Message.Append> onUnreadable;
 
     /** The appends to each node of which the first is being read. The others wait, since overtaking would get them rejected. */
-    private final Map<Integer, ArrayDeque<Letter>> reading = new HashMap<>();
+    private final Map<Integer, ArrayDeque<RaftEnvelope>> reading = new HashMap<>();
 
     Sender(NodeLoop loop, RaftNetwork network, Consumer<Message.Append> onUnreadable) {
         this.loop = loop;
@@ -31,12 +31,12 @@ final class Sender {
         this.onUnreadable = onUnreadable;
     }
 
-    void send(int node, Letter letter) {
+    void send(int node, RaftEnvelope letter) {
         if (!(letter.message() instanceof Message.Append append)) {
             network.send(node, letter, 0);
             return;
         }
-        ArrayDeque<Letter> queue = reading.get(node);
+        ArrayDeque<RaftEnvelope> queue = reading.get(node);
         if (queue != null) {
             queue.add(letter);
             return;
@@ -51,8 +51,8 @@ final class Sender {
         }
     }
 
-    private void readNext(int node, ArrayDeque<Letter> queue) {
-        Letter letter = queue.poll();
+    private void readNext(int node, ArrayDeque<RaftEnvelope> queue) {
+        RaftEnvelope letter = queue.poll();
         if (letter == null) {
             reading.remove(node);
             return;
@@ -69,7 +69,7 @@ final class Sender {
         });
     }
 
-    private void post(int node, Letter letter, Message.Append append) {
+    private void post(int node, RaftEnvelope letter, Message.Append append) {
         long sizeBytes = 0;
         for (Entry entry : append.entries()) {
             sizeBytes +=

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** A running log, and what the other nodes have said of it. All but {@link #mark} runs on the loop. */
-final class OpenLog implements PhysicalLog.Witnesses {
+final class OpenLog implements PhysicalLog.MarkStore {
     final PhysicalLog log;
 
     private final ShardLogs stored;

@@ -1,8 +1,8 @@
 package clickledger.cluster.identity;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.log.LogEpochs;
 import clickledger.cluster.log.Mark;
-import clickledger.cluster.log.Runs;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
@@ -48,7 +48,7 @@ final class Vouching {
     }
 
     /** The run that writes now is among the runs only once it has synced a record. */
-    record Progress(ShardId shard, long log, Runs runs, long currentRun) {}
+    record Progress(ShardId shard, long log, LogEpochs runs, long currentRun) {}
 
     /** A run that was shown to go on from the mark that is held. */
     private record Continuation(Mark held, long run) {}

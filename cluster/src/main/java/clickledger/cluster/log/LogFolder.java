@@ -32,7 +32,7 @@ public record LogFolder(Disk disk, String path) {
 
     /** Makes an empty log, in one durable step. */
     public void create(MemberId self, Base base) throws IOException {
-        create(new LogRecord.Start(self, 0, Runs.NONE, Write.Ballot.NONE, base, base.index() + 1));
+        create(new LogRecord.Start(self, 0, LogEpochs.NONE, Write.Ballot.NONE, base, base.index() + 1));
     }
 
     /**
@@ -41,7 +41,7 @@ public record LogFolder(Disk disk, String path) {
      */
     public void adopt(MemberId self, Write.Ballot ballot, Base base, long entryCount, EntrySource entries, Mark mark)
             throws IOException {
-        Runs before = Runs.NONE.extendedTo(new Mark(mark.run(), mark.count() - entryCount));
+        LogEpochs before = LogEpochs.NONE.extendedTo(new Mark(mark.run(), mark.count() - entryCount));
         LogRecord.Start origin = new LogRecord.Start(self, 0, before, ballot, base, base.index() + 1);
         create(origin);
         try (LogWriter writer = new LogWriter(this, new LogState(origin), mark.run(), SEGMENT_BYTES, _ -> {})) {

@@ -12,7 +12,7 @@ sealed interface LogRecord {
      *
      * @param run the run that writes this file
      */
-    record Start(MemberId self, long run, Runs runs, Write.Ballot ballot, Base base, long nextIndex)
+    record Start(MemberId self, long run, LogEpochs runs, Write.Ballot ballot, Base base, long nextIndex)
             implements LogRecord {}
 
     record Ballot(Write.Ballot ballot) implements LogRecord {}

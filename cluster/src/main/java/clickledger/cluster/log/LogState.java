@@ -17,7 +17,7 @@ final class LogState {
     Base base;
     long nextIndex;
 
-    private Runs runs;
+    private LogEpochs runs;
     private Mark last;
 
     LogState(LogRecord.Start start) {
@@ -29,7 +29,7 @@ final class LogState {
         last = new Mark(start.run(), runs.mark().count());
     }
 
-    Runs runs() {
+    LogEpochs runs() {
         runs = runs.extendedTo(last);
         return runs;
     }

@@ -35,7 +35,7 @@ public final class PhysicalLog implements RaftLog {
     private static final Logger LOG = LoggerFactory.getLogger(PhysicalLog.class);
 
     /** Those who remember how far the log has come. */
-    public interface Witnesses {
+    public interface MarkStore {
         /** Called off the loop, after each sync and before anyone else hears of it. */
         void mark(Mark mark, boolean proven) throws IOException;
 
@@ -64,12 +64,12 @@ public final class PhysicalLog implements RaftLog {
     private record Trimmed(Base base) implements Change {}
 
     /** @param obsolete the segments that may be deleted now */
-    private record Batch(int changes, int writes, Runs runs, List<Segment> segments, List<Segment> obsolete) {}
+    private record Batch(int changes, int writes, LogEpochs runs, List<Segment> segments, List<Segment> obsolete) {}
 
     private final NodeLoop loop;
     private final LogFolder folder;
     private final MemberId self;
-    private final Witnesses witnesses;
+    private final MarkStore witnesses;
 
     /** These two belong to the batch that is under way. */
     private final LogState state;
@@ -82,7 +82,7 @@ public final class PhysicalLog implements RaftLog {
     private final Queue<Long> unsyncedSinceMs = new ArrayDeque<>();
     private @Nullable Stored stored;
     private List<Segment> segments;
-    private Runs runs;
+    private LogEpochs runs;
     private Voters voters;
     private long baseIndex;
     private long syncedWrites;
@@ -102,7 +102,7 @@ public final class PhysicalLog implements RaftLog {
      * @param run random
      */
     public PhysicalLog(
-            RecoveredLog recovered, boolean proven, long run, NodeLoop loop, Witnesses witnesses, int segmentBytes) {
+            RecoveredLog recovered, boolean proven, long run, NodeLoop loop, MarkStore witnesses, int segmentBytes) {
         this.loop = loop;
         this.witnesses = witnesses;
         folder = recovered.folder;
@@ -150,7 +150,7 @@ public final class PhysicalLog implements RaftLog {
     }
 
     /** What is synced and marked. */
-    public Runs runs() {
+    public LogEpochs runs() {
         return runs;
     }
 

@@ -259,7 +259,7 @@ final class RecordFormat {
             ends.add(new Mark(body.getLong(), body.getLong()));
         }
         return new LogRecord.Start(
-                self, run, new Runs(forgottenCount, ends), readBallot(body), readBase(body), body.getLong());
+                self, run, new LogEpochs(forgottenCount, ends), readBallot(body), readBase(body), body.getLong());
     }
 
     private static void write(Write.Ballot ballot, DataOutputStream out) throws IOException {

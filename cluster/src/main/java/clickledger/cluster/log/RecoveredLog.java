@@ -72,7 +72,7 @@ public final class RecoveredLog {
         return state.self;
     }
 
-    public Runs runs() {
+    public LogEpochs runs() {
         return state.runs();
     }
 

@@ -44,7 +44,7 @@ public final class NodeClock {
 
     private final Surroundings around;
     private final PeerClocks peers = new PeerClocks();
-    private final Pull pull;
+    private final ClockCatchUp pull;
     private final Map<ShardId, Long> ledTerms = new HashMap<>();
 
     // These two are read without the lock for each write.
@@ -95,7 +95,7 @@ public final class NodeClock {
     public NodeClock(Surroundings around, @Nullable Saved saved) {
         this.around = around;
         this.saved = saved;
-        pull = new Pull(around.local());
+        pull = new ClockCatchUp(around.local());
         long elapsedMs = elapsedMs();
         majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
         steadyWallOffsetMs = majorityWallOffsetMs;

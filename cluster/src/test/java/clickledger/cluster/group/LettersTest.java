@@ -46,7 +46,7 @@ class LettersTest {
     @Test
     void indexesPastThoseOfAnIntArriveWhole() {
         long far = (1L << 32) + 5;
-        List<Letter> letters = Stream.<Message>of(
+        List<RaftEnvelope> letters = Stream.<Message>of(
                         new Message.PreVote(far, far, far),
                         new Message.Vote(far, far, far),
                         new Message.Recheck(far),
@@ -57,23 +57,23 @@ class LettersTest {
                         new Message.Trimmed(far, far, far),
                         new Message.Heartbeat(far, far, far),
                         new Message.Heard(far, far))
-                .map(message -> new Letter(
+                .map(message -> new RaftEnvelope(
                         ShardId.ledger(2), far, far, new Mark(far, far), new Fitness(true, false, true, true), message))
                 .toList();
 
-        assertThat(Letters.of(false, letters).unpack()).isEqualTo(letters);
+        assertThat(RaftBatch.of(false, letters).unpack()).isEqualTo(letters);
     }
 
     @Test
     void everyMessageKeepsItsBytes() {
         assertThat(messages.stream().<Class<?>>map(Object::getClass))
                 .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
-        List<Letter> letters = messages.stream()
-                .map(message -> new Letter(
+        List<RaftEnvelope> letters = messages.stream()
+                .map(message -> new RaftEnvelope(
                         ShardId.ledger(2), -7, 300, new Mark(3, 4), new Fitness(true, false, false, false), message))
                 .toList();
 
-        Letters packed = Letters.of(false, letters);
+        RaftBatch packed = RaftBatch.of(false, letters);
 
         assertThat(HexFormat.of().formatHex(packed.packed())).isEqualTo(VERSION_1.replace("\n", ""));
         assertThat(packed.payloads()).containsExactly(new byte[] {42});

@@ -10,7 +10,7 @@ import java.util.List;
 public record OpenedLetter(ShardId shard, long from, long to, Mark mark, Message message) {
     /** None, unless it carries Raft messages. */
     public static List<OpenedLetter> allIn(Request<?> message) {
-        return message instanceof Letters letters
+        return message instanceof RaftBatch letters
                 ? letters.unpack().stream()
                         .map(letter -> new OpenedLetter(
                                 letter.shard(), letter.from(), letter.to(), letter.mark(), letter.message()))

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A member with its real log and network, on a loop that it shares with its fellows. It applies each entry at once. */
-final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, StateMachine {
+final class TestMember implements Transport, Fellows, PhysicalLog.MarkStore, StateMachine {
     static final long MEMORY_BYTES = 1 << 20;
     private static final int SHARDS = 25;
 
@@ -41,7 +41,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, Sta
     private final MemberId id;
     private final List<TestMember> group;
     private CompletableFuture<Void> diskMoves = CompletableFuture.completedFuture(null);
-    private Handler<Letters, ?> inbox;
+    private Handler<RaftBatch, ?> inbox;
     private long appliedIndex = -1;
 
     TestMember(MemberId id, List<MemberId> founders, NodeLoop loop, List<TestMember> group) throws IOException {
@@ -93,7 +93,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, Sta
     @Override
     public void send(int node, Request<?> request) {
         sentTo.add(node);
-        group.get(node - 1).inbox.handle(self(), (Letters) request).join();
+        group.get(node - 1).inbox.handle(self(), (RaftBatch) request).join();
     }
 
     @Override
@@ -102,7 +102,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.Witnesses, Sta
     @Override
     @SuppressWarnings("unchecked") // Nothing but letters is served.
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
-        inbox = (Handler<Letters, ?>) handler;
+        inbox = (Handler<RaftBatch, ?>) handler;
     }
 
     @Override

@@ -359,12 +359,12 @@ class PhysicalLogTest {
 
     @Test
     void theListOfRunsIsBoundedAndStillCoversTheOldestMark() throws IOException {
-        Runs listed = Runs.NONE;
-        for (int run = 1; run <= Runs.MAX_LISTED + 10; run++) {
+        LogEpochs listed = LogEpochs.NONE;
+        for (int run = 1; run <= LogEpochs.MAX_LISTED + 10; run++) {
             listed = listed.extendedTo(new Mark(run, 2L * run));
         }
 
-        assertThat(listed.ends()).hasSize(Runs.MAX_LISTED);
+        assertThat(listed.ends()).hasSize(LogEpochs.MAX_LISTED);
         assertThat(listed.covers(new Mark(1, 2))).isTrue();
         assertThat(listed.covers(new Mark(500, 1000))).isTrue();
         assertThat(listed.covers(new Mark(500, 1001))).isFalse();

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** One run of a log, with no other node. */
-final class TestLog implements PhysicalLog.Witnesses {
+final class TestLog implements PhysicalLog.MarkStore {
     static final MemberId SELF = new MemberId(1, 0x11);
     static final MemberId OTHER = new MemberId(2, 0x22);
     static final Base FOUNDING = Base.founding(List.of(SELF, OTHER));

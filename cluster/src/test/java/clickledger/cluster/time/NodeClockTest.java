@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scripts of what may happen to the machines' clocks. {@link PullTest} has those in which senders matter. */
+/** Scripts of what may happen to the machines' clocks. {@link ClockCatchUpTest} has those in which senders matter. */
 class NodeClockTest {
     private Clocks clocks = Clocks.running(3, false);
 

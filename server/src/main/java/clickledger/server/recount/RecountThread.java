@@ -3,7 +3,7 @@ package clickledger.server.recount;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import clickledger.core.replica.Refusal;
-import clickledger.recount.Headway;
+import clickledger.recount.RecountProgress;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +34,10 @@ final class RecountThread implements AutoCloseable {
             Thread.ofPlatform().name("headway").daemon().factory());
 
     /** Null while the worker is idle. */
-    private volatile @Nullable Headway headway;
+    private volatile @Nullable RecountProgress headway;
 
     private volatile long movedNanos;
-    private @Nullable Headway lookedAt;
+    private @Nullable RecountProgress lookedAt;
     private long workWhenMoved;
 
     RecountThread(ThreadFactory threads, int maxWaiting, Duration patience) {
@@ -79,7 +79,7 @@ final class RecountThread implements AutoCloseable {
 
     private <T> T watched(Supplier<T> work) {
         movedNanos = System.nanoTime();
-        headway = Headway.watchThisThread();
+        headway = RecountProgress.watchThisThread();
         try {
             return work.get();
         } finally {
@@ -88,7 +88,7 @@ final class RecountThread implements AutoCloseable {
     }
 
     private void look() {
-        Headway busy = headway;
+        RecountProgress busy = headway;
         if (busy == null) {
             return;
         }

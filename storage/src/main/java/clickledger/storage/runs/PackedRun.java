@@ -7,15 +7,15 @@ import clickledger.core.io.Wire;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A run as one file: a table of entries, three tables of {@link RollUps}, and the publishes. */
-final class PackedRun implements Run {
+final class PackedRun implements SortedRun {
     /** A publish's slot: its watermark, when it was recorded, and the position and length of its whole record. */
     static final int PUBLISH_BYTES = 28;
 

@@ -9,9 +9,9 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Mends;
@@ -50,7 +50,7 @@ public final class PackedRunStore implements RunStore {
             }
 
             @Override
-            public Run finish(Publish publish) {
+            public SortedRun finish(Publish publish) {
                 try (writer) {
                     writer.addPublish(publish.watermarkMs(), publish.recordedAtMs(), Wire.pack(publish));
                     PackedRun run = writer.finish(publish.number());
@@ -61,19 +61,20 @@ public final class PackedRunStore implements RunStore {
     }
 
     @Override
-    public Run merge(List<Run> runs) {
+    public SortedRun merge(List<SortedRun> runs) {
         long firstPublish = runs.getFirst().summary().firstPublish();
         long lastPublish = runs.getLast().summary().lastPublish();
         String name = "publishes-" + firstPublish + "-" + lastPublish + ".run";
         if (runs.size() == 1) {
-            Run copy = ((PackedRun) runs.getFirst()).copyTo(files, name);
+            SortedRun copy = ((PackedRun) runs.getFirst()).copyTo(files, name);
             return copy.file().crc32c() == runs.getFirst().file().crc32c()
                     ? copy
                     : refuse("writing " + name + " changed a byte");
         }
         PackedRun merged = withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
         // No recount looks at a sealed period again.
-        if (merged.fingerprint() != runs.stream().mapToLong(Run::fingerprint).sum()) {
+        if (merged.fingerprint()
+                != runs.stream().mapToLong(SortedRun::fingerprint).sum()) {
             return refuse("merging into " + name + " changed an entry");
         }
         return runs.stream().allMatch(run -> hasPublishesOf(merged, (PackedRun) run))
@@ -89,7 +90,7 @@ public final class PackedRunStore implements RunStore {
                         && Arrays.equals(merged.encodedPublish(number), input.encodedPublish(number)));
     }
 
-    private Run refuse(String problem) {
+    private SortedRun refuse(String problem) {
         mends.mended(Derived.LEDGER_RUN, problem + ", so it is thrown away");
         throw new IllegalStateException(problem);
     }
@@ -109,7 +110,7 @@ public final class PackedRunStore implements RunStore {
     }
 
     private static PackedRun write(
-            FileStore store, String name, List<Run> runs, Function<CheckedFile.Writer, RollUps> sums) {
+            FileStore store, String name, List<SortedRun> runs, Function<CheckedFile.Writer, RollUps> sums) {
         long firstPublish = runs.getFirst().summary().firstPublish();
         long lastPublish = runs.getLast().summary().lastPublish();
         long entries = runs.stream().mapToLong(run -> run.summary().entries()).sum();
@@ -133,7 +134,7 @@ public final class PackedRunStore implements RunStore {
     }
 
     @Override
-    public Run openRun(FileRef file, RunSummary summary) {
+    public SortedRun openRun(FileRef file, RunSummary summary) {
         return new PackedRun(new CheckedFile(files, file), summary);
     }
 

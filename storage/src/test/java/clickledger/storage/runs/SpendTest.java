@@ -15,8 +15,8 @@ import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.spend.SpendCache;
 import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.model.ByShard;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,7 +106,7 @@ class SpendTest {
     @Test
     void aStepInAViewFromBeforeAMergeLosesNoEntries() {
         RunStore store = new PackedRunStore(new MemoryFileStore(), (_, _) -> {});
-        List<Run> runs = List.of(aClickOnTenAds(store, 1), aClickOnTenAds(store, 2));
+        List<SortedRun> runs = List.of(aClickOnTenAds(store, 1), aClickOnTenAds(store, 2));
         SpendCache cache = new SpendCache(shard.spec().calendar(), 1000, 12);
         ReadSpend read = new ReadSpend(TODAY, Place.START, 100);
 
@@ -119,7 +119,7 @@ class SpendTest {
                 .containsOnly(2L);
     }
 
-    private static Run aClickOnTenAds(RunStore store, long publish) {
+    private static SortedRun aClickOnTenAds(RunStore store, long publish) {
         RunStore.Packer packer = store.pack();
         for (int ad = 1; ad <= 10; ad++) {
             Row entry = new Row();

@@ -17,8 +17,8 @@ import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
 import clickledger.core.model.ByShard;
@@ -94,7 +94,7 @@ class WrongOutputTest {
     @ValueSource(booleans = {false, true})
     void aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes(boolean anInputIsAway) {
         shard.stores = (files, mends) -> withResults(RunStore.class, new PackedRunStore(files, mends), result -> {
-            if (result instanceof Run run && run.summary().publishes() >= 4 && faultsLeft > 0) {
+            if (result instanceof SortedRun run && run.summary().publishes() >= 4 && faultsLeft > 0) {
                 faultsLeft--;
                 throw anInputIsAway
                         ? new DamagedFileException("publishes-1-1.run", "it is missing")
@@ -165,8 +165,8 @@ class WrongOutputTest {
         shard.stores = (files, mends) -> withResults(
                 RunStore.class,
                 new PackedRunStore(files, mends),
-                packer ->
-                        withResults(RunStore.Packer.class, (RunStore.Packer) packer, run -> countingTwice((Run) run)));
+                packer -> withResults(
+                        RunStore.Packer.class, (RunStore.Packer) packer, run -> countingTwice((SortedRun) run)));
         shard.restart();
         faultsLeft = 1;
         for (long publish = 1; publish <= 2; publish++) {
@@ -195,7 +195,7 @@ class WrongOutputTest {
     @Test
     void aMergeThatChangesAnEntryIsRefused() {
         RunStore sound = new PackedRunStore(new MemoryFileStore(), shard);
-        List<Run> runs = LongStream.of(1, 2)
+        List<SortedRun> runs = LongStream.of(1, 2)
                 .mapToObj(publish -> {
                     RunStore.Packer packer = sound.pack();
                     Row entry = new Row();
@@ -242,10 +242,10 @@ class WrongOutputTest {
     }
 
     @SuppressWarnings("unchecked") // The third argument of a sum takes rows.
-    private Run countingTwice(Run run) {
-        return (Run) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Run.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("sum") && arguments[1] == Run.Grouping.BY_AD) {
+    private SortedRun countingTwice(SortedRun run) {
+        return (SortedRun) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SortedRun.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("sum") && arguments[1] == SortedRun.Grouping.BY_AD) {
                         Consumer<Row> into = (Consumer<Row>) arguments[2];
                         arguments[2] = into.andThen(row -> {
                             if (row.adId == WRONG_AD && faultsLeft-- > 0) {

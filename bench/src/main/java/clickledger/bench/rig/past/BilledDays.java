@@ -11,9 +11,9 @@ import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ByShard;
@@ -119,8 +119,8 @@ final class BilledDays {
     /** Each run claims more entries than a merge may give, so that they stay as many as they would be at full size. */
     private record FullRuns(RunStore store) implements RunStore {
         @Override
-        public Run merge(List<Run> runs) {
-            Run run = store.merge(runs);
+        public SortedRun merge(List<SortedRun> runs) {
+            SortedRun run = store.merge(runs);
             RunSummary real = run.summary();
             return openRun(
                     run.file(),
@@ -141,7 +141,7 @@ final class BilledDays {
         }
 
         @Override
-        public Run openRun(FileRef file, RunSummary summary) {
+        public SortedRun openRun(FileRef file, RunSummary summary) {
             return store.openRun(file, summary);
         }
 

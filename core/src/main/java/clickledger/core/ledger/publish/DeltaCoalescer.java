@@ -5,7 +5,7 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class DeltaCoalescer {
     private final SortedDeltas deltas;
     private final boolean netsVerdicts;
-    private final List<Run> earlierRuns;
-    private final IdentityHashMap<Run, RowCursor> earlierEntries = new IdentityHashMap<>();
+    private final List<SortedRun> earlierRuns;
+    private final IdentityHashMap<SortedRun, RowCursor> earlierEntries = new IdentityHashMap<>();
     private final Consumer<Row> entries;
     private final Row onTime = new Row();
     private final Row late = new Row();
@@ -40,7 +40,7 @@ final class DeltaCoalescer {
     private int minute;
     private int period;
 
-    DeltaCoalescer(SortedDeltas deltas, boolean netsVerdicts, List<Run> earlierRuns, Consumer<Row> entries) {
+    DeltaCoalescer(SortedDeltas deltas, boolean netsVerdicts, List<SortedRun> earlierRuns, Consumer<Row> entries) {
         this.deltas = deltas;
         this.netsVerdicts = netsVerdicts;
         this.earlierRuns = earlierRuns;
@@ -107,9 +107,9 @@ final class DeltaCoalescer {
     private Amounts readWindow() {
         int hour = Row.hourOf(minute);
         Sum total = new Sum();
-        for (Run run : earlierRuns) {
+        for (SortedRun run : earlierRuns) {
             if (run.summary().overlaps(minute, minute)) {
-                RowCursor earlier = earlierEntries.computeIfAbsent(run, Run::entries);
+                RowCursor earlier = earlierEntries.computeIfAbsent(run, SortedRun::entries);
                 for (boolean more = earlier.seek(advertiserId, hour, adId, minute);
                         more && earlier.row().compareKey(advertiserId, hour, adId, minute) == 0;
                         more = earlier.next()) {

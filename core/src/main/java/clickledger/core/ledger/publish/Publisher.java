@@ -5,8 +5,8 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ReplicaContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -32,7 +32,7 @@ public final class Publisher {
      *
      * @param chains the chain of each open period that has entries, by period
      */
-    public record Result(Run run, Map<Integer, Chain> chains) {}
+    public record Result(SortedRun run, Map<Integer, Chain> chains) {}
 
     private Publisher(Draft draft, Map<Integer, Chain> chains, RunStore store) {
         this.draft = draft;
@@ -46,7 +46,7 @@ public final class Publisher {
             Draft draft,
             PendingSums sums,
             Map<Integer, Chain> chains,
-            List<Run> earlierRuns,
+            List<SortedRun> earlierRuns,
             RunStore store) {
         Publisher publisher = new Publisher(draft, chains, store);
         draft.deltas().forEach(sums::add);

@@ -6,8 +6,8 @@ import clickledger.core.ledger.CountReads.Step;
 import clickledger.core.ledger.CountReads.Window;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ public final class CountsQuery {
     private final int limit;
     private final View.Moment moment;
     private final Selection selection;
-    private final List<Run> runs;
+    private final List<SortedRun> runs;
     private final int endMinute;
     private final SortedMap<Long, Bar> found = new TreeMap<>();
     private int fromMinute;
@@ -87,7 +87,7 @@ public final class CountsQuery {
         shares = List.of();
         while (fromMinute < endMinute && found.size() <= limit) {
             Selection piece = nextPiece();
-            List<Run> within =
+            List<SortedRun> within =
                     runs.stream().filter(run -> piece.mayBeIn(run.summary())).toList();
             if (within.size() > MAX_UNSHARED_RUNS) {
                 shares = within.stream()
@@ -140,7 +140,7 @@ public final class CountsQuery {
     /** Sums some runs' rows into their steps as they come, since a step of a day has up to 1,440 of them in each run. */
     private final class Share implements Callable<Share> {
         private final Selection piece;
-        private final List<Run> own;
+        private final List<SortedRun> own;
         private final Map<Long, Bar> byStart = new HashMap<>();
         private @Nullable Bar latest;
 
@@ -149,14 +149,14 @@ public final class CountsQuery {
 
         private int latestEnd;
 
-        Share(Selection piece, List<Run> own) {
+        Share(Selection piece, List<SortedRun> own) {
             this.piece = piece;
             this.own = own;
         }
 
         @Override
         public Share call() {
-            own.forEach(run -> run.sum(piece, Run.Grouping.BY_MINUTE, this::add));
+            own.forEach(run -> run.sum(piece, SortedRun.Grouping.BY_MINUTE, this::add));
             return this;
         }
 

@@ -13,9 +13,9 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.read.Revisions.Place;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -86,7 +86,7 @@ public final class EntryQueries {
 
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {
         List<RunSummary> holders = view.runs(run -> holds(run, done, sliceEnd)).stream()
-                .map(Run::summary)
+                .map(SortedRun::summary)
                 .toList();
         RowCursor history = view.entries(run -> run.firstPublish() <= sliceEnd
                 && holders.stream().anyMatch(holder -> run.overlaps(holder.firstMinute(), holder.lastMinute())));

@@ -12,7 +12,7 @@ import clickledger.core.ledger.Sealing.ExportedChain;
 import clickledger.core.ledger.Sealing.ExportedEntries;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.SortedRun;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,7 +61,7 @@ public final class PeriodExport {
         long first = CHAIN_CURSORS.decode(page)[0];
         List<Publish> publishes = new ArrayList<>();
         long rows = 0;
-        for (Run run : view.runs(summary -> summary.mayBill(period))) {
+        for (SortedRun run : view.runs(summary -> summary.mayBill(period))) {
             for (long number = Math.max(first, run.summary().firstPublish());
                     number <= run.summary().lastPublish();
                     number++) {

@@ -12,8 +12,8 @@ import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.WindowKey;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
@@ -45,7 +45,7 @@ public final class PeriodSums {
 
     public static List<PartitionSum> partitions(View view, int period) {
         Map<Integer, DigestedSum> sums = new TreeMap<>();
-        for (Run run : view.runs(summary -> summary.mayBill(period))) {
+        for (SortedRun run : view.runs(summary -> summary.mayBill(period))) {
             long advertiserId = -1;
             DigestedSum sum = new DigestedSum();
             for (RowCursor entries = run.entries(); entries.next(); ) {
@@ -67,7 +67,7 @@ public final class PeriodSums {
 
     public static List<BucketSum> buckets(View view, SumBuckets request) {
         Int2ObjectMap<DigestedSum> sums = new Int2ObjectOpenHashMap<>();
-        for (Run run : view.runs(summary -> summary.mayBill(request.period()))) {
+        for (SortedRun run : view.runs(summary -> summary.mayBill(request.period()))) {
             RowCursor entries = run.entries();
             for (boolean more = entries.next();
                     more && find(entries, request.period(), request.scope());

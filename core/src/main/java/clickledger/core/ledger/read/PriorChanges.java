@@ -7,8 +7,8 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class PriorChanges {
         long[] cursor = CURSORS.decode(request.page());
         Key first = new Key((int) cursor[0], cursor[1], (int) cursor[2]);
         int limit = request.page().limit();
-        List<Run> runs = view.runs(run -> run.mayBill(request.period()));
+        List<SortedRun> runs = view.runs(run -> run.mayBill(request.period()));
         int oldestDay = runs.stream()
                 .mapToInt(run -> calendar.periodOf(run.summary().firstMinute() * Row.MINUTE_MS))
                 .min()

@@ -3,8 +3,8 @@ package clickledger.core.ledger.read;
 import clickledger.core.ledger.CountReads.AdTotal;
 import clickledger.core.ledger.CountReads.TopAds;
 import clickledger.core.ledger.store.AdTotals;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -137,7 +137,7 @@ public final class Ranking {
         Sum byAd = new Sum();
         IntStream.range(0, size()).forEach(ad -> byAd.add(totals.sum(ad)));
         Sum byMinute = new Sum();
-        view.runs(selection::mayBeIn).forEach(run -> run.sum(selection, Run.Grouping.BY_MINUTE, byMinute::add));
+        view.runs(selection::mayBeIn).forEach(run -> run.sum(selection, SortedRun.Grouping.BY_MINUTE, byMinute::add));
         return byAd.amounts().equals(byMinute.amounts());
     }
 }

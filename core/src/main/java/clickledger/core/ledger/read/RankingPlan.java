@@ -2,8 +2,8 @@ package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.store.AdTotals;
 import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,11 +19,11 @@ record RankingPlan(@Nullable Ranking base, List<Piece> pieces, long rows) {
     private static final long PIECE_ROWS = 100_000;
 
     /** Some entries of one run, to be added (1) or taken away (-1). */
-    record Piece(Run run, Selection selection, int sign, long rows) {
+    record Piece(SortedRun run, Selection selection, int sign, long rows) {
         /** False if the totals came to hold more than so many ads, and are of no use. */
         boolean addTo(AdTotals totals, int maxAds) {
             try {
-                run.sum(selection, Run.Grouping.BY_AD, row -> {
+                run.sum(selection, SortedRun.Grouping.BY_AD, row -> {
                     totals.add(row, sign);
                     if (totals.held() > maxAds) {
                         throw new TooManyAds();
@@ -92,7 +92,7 @@ record RankingPlan(@Nullable Ranking base, List<Piece> pieces, long rows) {
             }
         }
 
-        private void add(Run run, Selection selection, int sign) {
+        private void add(SortedRun run, Selection selection, int sign) {
             long size = run.roughRowsByAd(selection);
             int firstHour =
                     Math.max(selection.firstHour(), Row.hourOf(run.summary().firstMinute()));

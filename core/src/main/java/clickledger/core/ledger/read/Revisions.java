@@ -4,7 +4,7 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Sum;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,7 @@ final class Revisions {
     }
 
     private LedgerEntry entry(Row row, Sum total) {
-        Run run = view.runOf(row.publish);
+        SortedRun run = view.runOf(row.publish);
         return new LedgerEntry(
                 row.advertiserId,
                 row.adId,

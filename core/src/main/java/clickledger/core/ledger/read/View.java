@@ -3,8 +3,8 @@ package clickledger.core.ledger.read;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.SortedRun;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runs in order; together they hold every publish once
  */
-public record View(List<Run> runs, long watermarkMs) {
+public record View(List<SortedRun> runs, long watermarkMs) {
     /** The figures after a publish. Publish 0 is the empty ledger. */
     public record Moment(long publish, long watermarkMs) {}
 
@@ -22,7 +22,7 @@ public record View(List<Run> runs, long watermarkMs) {
         return runs.isEmpty() ? 0 : runs.getLast().summary().lastPublish();
     }
 
-    public Run runOf(long publish) {
+    public SortedRun runOf(long publish) {
         int low = 0;
         int high = runs.size() - 1;
         while (low < high) {
@@ -36,7 +36,7 @@ public record View(List<Run> runs, long watermarkMs) {
         return runs.get(low);
     }
 
-    public List<Run> runs(Predicate<RunSummary> wanted) {
+    public List<SortedRun> runs(Predicate<RunSummary> wanted) {
         return runs.stream().filter(run -> wanted.test(run.summary())).toList();
     }
 
@@ -49,11 +49,11 @@ public record View(List<Run> runs, long watermarkMs) {
         if (asOfMs == null || asOfMs >= watermarkMs) {
             return new Moment(lastPublish(), watermarkMs);
         }
-        List<Run> earlier = runs(run -> run.firstWatermarkMs() <= asOfMs);
+        List<SortedRun> earlier = runs(run -> run.firstWatermarkMs() <= asOfMs);
         if (earlier.isEmpty()) {
             return after(0, asOfMs);
         }
-        Run run = earlier.getLast();
+        SortedRun run = earlier.getLast();
         long low = run.summary().firstPublish();
         long high = run.summary().lastPublish();
         while (low < high) {

@@ -11,8 +11,8 @@ import clickledger.core.ledger.store.AdTotals;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
 import clickledger.core.ledger.store.Sum;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Invoicer {
     private final BillingCalendar calendar;
     private final Chain chain;
-    private final List<Run> runs;
+    private final List<SortedRun> runs;
     private final int maxHeldLines;
     private final Statement.Writer writer;
     private final Iterator<Account> earlierAccounts;
@@ -61,7 +61,7 @@ final class Invoicer {
     Invoicer(
             BillingCalendar calendar,
             Chain chain,
-            List<Run> runs,
+            List<SortedRun> runs,
             int maxHeldLines,
             Iterator<Account> earlierAccounts,
             Statement.Writer writer) {

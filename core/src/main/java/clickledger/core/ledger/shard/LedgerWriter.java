@@ -6,8 +6,8 @@ import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ReplicaContext;
@@ -102,10 +102,10 @@ final class LedgerWriter {
                 }));
     }
 
-    private record Published(List<Run> runs, Map<Integer, Chain> chains) {}
+    private record Published(List<SortedRun> runs, Map<Integer, Chain> chains) {}
 
-    private Published publish(List<Draft> together, List<Run> earlier) {
-        List<Run> runs = new ArrayList<>(earlier);
+    private Published publish(List<Draft> together, List<SortedRun> earlier) {
+        List<SortedRun> runs = new ArrayList<>(earlier);
         Map<Integer, Chain> heads = chains;
         for (Draft draft : together) {
             Publisher.Result result = Publisher.publish(context, draft, sums, heads, runs, store);

@@ -4,9 +4,9 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MergeTiers;
 import clickledger.core.ledger.read.View;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -34,7 +34,7 @@ final class RunSet {
     private final RunStore store;
     private final LedgerLimits limits;
     private final List<Filed> filed = new ArrayList<>();
-    private final List<Run> inMemory = new ArrayList<>();
+    private final List<SortedRun> inMemory = new ArrayList<>();
     private final List<Filed> merging = new ArrayList<>();
     private final List<FileRef> replaced = new ArrayList<>();
     private final List<Lease> earlierLeases = new ArrayList<>();
@@ -44,7 +44,7 @@ final class RunSet {
     /** A run file that holds {@code flushes} flushes, from number {@code firstFlush} on. */
     record Saved(FileRef file, RunSummary summary, long firstFlush, long flushes) {}
 
-    private record Filed(Run run, long firstFlush, long flushes) {}
+    private record Filed(SortedRun run, long firstFlush, long flushes) {}
 
     /** A view, and how many reads are using its files. Reads begin on the loop and end on any thread. */
     record Lease(View view, AtomicInteger readers) {
@@ -91,7 +91,7 @@ final class RunSet {
         return lease.read(executor, read);
     }
 
-    void add(List<Run> runs, long watermarkMs) {
+    void add(List<SortedRun> runs, long watermarkMs) {
         inMemory.addAll(runs);
         show(watermarkMs);
     }
@@ -110,7 +110,7 @@ final class RunSet {
 
     /** Writes the runs up to a publish as one file, and gives all files. One flush at a time, in order. */
     CompletableFuture<List<Saved>> flush(long throughPublish) {
-        List<Run> runs = inMemory.stream()
+        List<SortedRun> runs = inMemory.stream()
                 .filter(run -> run.summary().lastPublish() <= throughPublish)
                 .toList();
         if (runs.isEmpty()) {
@@ -187,7 +187,7 @@ final class RunSet {
         });
     }
 
-    private void replace(List<Filed> group, Run merged) {
+    private void replace(List<Filed> group, SortedRun merged) {
         Filed first = group.getFirst();
         merging.remove(first);
         int at = filed.indexOf(first);
@@ -198,7 +198,7 @@ final class RunSet {
         startMerges();
     }
 
-    private CompletableFuture<Run> write(List<Run> runs) {
+    private CompletableFuture<SortedRun> write(List<SortedRun> runs) {
         return context.loop().background(() -> store.merge(runs));
     }
 
@@ -216,7 +216,7 @@ final class RunSet {
     }
 
     private Lease newLease(long watermarkMs) {
-        List<Run> runs =
+        List<SortedRun> runs =
                 Stream.concat(filed.stream().map(Filed::run), inMemory.stream()).toList();
         return new Lease(new View(runs, watermarkMs), new AtomicInteger());
     }

@@ -6,7 +6,7 @@ import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
-import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
 import clickledger.core.model.BillingCalendar;
@@ -29,7 +29,7 @@ final class StatementCheck {
             Statement statement,
             ClosedPeriod totals,
             BillingCalendar calendar,
-            List<Run> runs,
+            List<SortedRun> runs,
             Iterator<Account> earlierAccounts) {
         long linesByAd = 0;
         long linesByAdvertiser = 0;
@@ -69,11 +69,11 @@ final class StatementCheck {
         return carried == 0 ? Optional.empty() : Optional.of("it does not carry over the earlier invoices' totals");
     }
 
-    private static long entriesByAd(List<Run> runs, int period, BillingCalendar calendar) {
+    private static long entriesByAd(List<SortedRun> runs, int period, BillingCalendar calendar) {
         long digest = 0;
         Int2IntMap servicePeriods = new Int2IntOpenHashMap();
         Int2IntFunction servicePeriodOf = minute -> calendar.periodOf(minute * Row.MINUTE_MS);
-        for (Run run : runs) {
+        for (SortedRun run : runs) {
             for (RowCursor entries = run.entries(); entries.next(); ) {
                 Row entry = entries.row();
                 if (entry.period == period) {

@@ -7,8 +7,8 @@ import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.read.View;
-import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Derived;
@@ -220,7 +220,7 @@ final class Statements {
 
     private Attempt write(View view, Chain chain, int edition, @Nullable Written before) {
         BillingCalendar calendar = context.spec().calendar();
-        List<Run> runs = view.runs(run -> run.mayBill(chain.period()));
+        List<SortedRun> runs = view.runs(run -> run.mayBill(chain.period()));
         try (Statement.Writer writer =
                 store.writeStatement(BillingCalendar.name(chain.period()) + (edition == 0 ? "" : "-" + edition))) {
             ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();

@@ -89,17 +89,17 @@ public final class AdCursor {
     private AdCursor() {}
 
     /** The selected figures, from roll-ups where they serve. */
-    public static AdCursor over(List<Run> runs, Selection selection) {
+    public static AdCursor over(List<SortedRun> runs, Selection selection) {
         AdCursor ads = new AdCursor();
         runs.forEach(run -> ads.addStretches(run, selection, 0, null));
         return ads.start();
     }
 
     /** The entries that are billed to a period, with each ad's sums kept apart by the part that selects them. */
-    public static AdCursor billedTo(int period, List<Run> runs, List<Selection> parts) {
+    public static AdCursor billedTo(int period, List<SortedRun> runs, List<Selection> parts) {
         AdCursor ads = new AdCursor();
         for (int part = 0; part < parts.size(); part++) {
-            for (Run run : runs) {
+            for (SortedRun run : runs) {
                 ads.addStretches(run, parts.get(part), part, period);
             }
         }
@@ -130,7 +130,7 @@ public final class AdCursor {
         return part;
     }
 
-    private void addStretches(Run run, Selection selection, int ofPart, @Nullable Integer period) {
+    private void addStretches(SortedRun run, Selection selection, int ofPart, @Nullable Integer period) {
         if (!selection.mayBeIn(run.summary())) {
             return;
         }

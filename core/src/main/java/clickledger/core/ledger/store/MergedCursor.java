@@ -13,10 +13,10 @@ public final class MergedCursor implements RowCursor {
         unstarted = cursors;
     }
 
-    public static RowCursor over(List<Run> runs) {
+    public static RowCursor over(List<SortedRun> runs) {
         return runs.size() == 1
                 ? runs.getFirst().entries()
-                : new MergedCursor(runs.stream().map(Run::entries).toList());
+                : new MergedCursor(runs.stream().map(SortedRun::entries).toList());
     }
 
     @Override

@@ -20,16 +20,16 @@ public interface RunStore {
     interface Packer {
         void add(Row entry);
 
-        Run finish(Publish publish);
+        SortedRun finish(Publish publish);
     }
 
     /** Starts a run that lives in memory. */
     Packer pack();
 
     /** Writes consecutive runs as one durable file, with every entry unchanged. */
-    Run merge(List<Run> runs);
+    SortedRun merge(List<SortedRun> runs);
 
-    Run openRun(FileRef file, RunSummary summary);
+    SortedRun openRun(FileRef file, RunSummary summary);
 
     /** The file's name begins with {@code name}. */
     Statement.Writer writeStatement(String name);

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How traffic ends the lag after a full stop, and how it doesn't. No operator acts in any of these. */
 @Tag("slow")
-class PullTest {
+class ClockCatchUpTest {
     private static final long ROUND_MS = 12 * SECOND;
 
     enum Senders {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Shows another thread how far a thread that recounts has got. That is told by the blocks of files that it has read or written, and
  * the rows that DuckDB has processed. CPU time would not do, since DuckDB spins while it waits.
  */
-public final class Headway {
+public final class RecountProgress {
     /** Its unit is 64 KiB that are read in a row, or one row of a result. */
     static final int BLOCK = 1;
 
@@ -21,7 +21,7 @@ public final class Headway {
     private static final int STATEMENT = 100;
     private static final int ROWS_A_UNIT = 100;
 
-    private static final ThreadLocal<@Nullable Headway> WATCHED = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable RecountProgress> WATCHED = new ThreadLocal<>();
 
     private final AtomicLong steps = new AtomicLong();
     private volatile @Nullable Statement running;
@@ -37,11 +37,11 @@ public final class Headway {
         void run() throws SQLException;
     }
 
-    private Headway() {}
+    private RecountProgress() {}
 
     /** For the rest of the thread's life. */
-    public static Headway watchThisThread() {
-        Headway headway = new Headway();
+    public static RecountProgress watchThisThread() {
+        RecountProgress headway = new RecountProgress();
         WATCHED.set(headway);
         return headway;
     }
@@ -70,7 +70,7 @@ public final class Headway {
     }
 
     static void during(Statement statement, Work work) throws SQLException {
-        Headway headway = WATCHED.get();
+        RecountProgress headway = WATCHED.get();
         if (headway == null) {
             work.run();
             return;
@@ -86,7 +86,7 @@ public final class Headway {
     }
 
     static void step(int units) {
-        Headway headway = WATCHED.get();
+        RecountProgress headway = WATCHED.get();
         if (headway != null) {
             headway.steps.addAndGet(units);
         }

@@ -9,7 +9,7 @@ import clickledger.core.model.AttemptRows;
  * How far the clicks that a node is offered pull its cluster time: to a goal that they have shown, in steps that make
  * none of them too old. An offset is a time less the monotonic clock.
  */
-final class Pull {
+final class ClockCatchUp {
     /** The rest of the day is for senders whose order is not exact. */
     private static final long MAX_STEP_MS = MAX_AGE_MS - 30 * 60_000;
 
@@ -46,7 +46,7 @@ final class Pull {
     private long oldestEarlyOffsetMs;
 
     /** @param local whether any one click sets the goal */
-    Pull(boolean local) {
+    ClockCatchUp(boolean local) {
         this.local = local;
     }
 

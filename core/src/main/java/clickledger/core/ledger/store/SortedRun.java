@@ -5,7 +5,7 @@ import clickledger.core.ledger.Publish;
 import java.util.function.Consumer;
 
 /** The entries of consecutive publishes, sorted and immutable. Safe for any thread. */
-public interface Run {
+public interface SortedRun {
     /** The part of the key that a sum keeps apart. */
     enum Grouping {
         BY_MINUTE,

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * @param payloads the commands' bytes, in the order in which {@code packed} refers to them
  */
 @Format("raft.letters")
-record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements Request<Done>, Packed {
+record RaftBatch(boolean urgent, byte[] packed, List<byte[]> payloads) implements Request<Done>, Packed {
     private static final int PRE_VOTE = 1;
     private static final int PRE_VOTED = 2;
     private static final int VOTE = 3;
@@ -46,7 +46,7 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
     private static final int COMMAND = 1;
     private static final int CHANGE = 2;
 
-    Letters(Packed.In in) {
+    RaftBatch(Packed.In in) {
         this(in.readInt() == 1, in.readBytes(), in.readList(in::readBytes));
     }
 
@@ -58,10 +58,10 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
     }
 
     /** The letters' payloads must be in memory, and stay there. */
-    static Letters of(boolean urgent, List<Letter> letters) {
+    static RaftBatch of(boolean urgent, List<RaftEnvelope> letters) {
         ByteWriter out = new ByteWriter(64 * letters.size());
         List<byte[]> payloads = new ArrayList<>();
-        for (Letter letter : letters) {
+        for (RaftEnvelope letter : letters) {
             int flags = (letter.fitness().fitToLead() ? 1 : 0)
                     | (letter.fitness().diskLow() ? 2 : 0)
                     | (letter.fitness().pastCopying() ? 4 : 0)
@@ -71,20 +71,20 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
             write(out, letter.mark().run(), letter.mark().count(), flags);
             writeMessage(out, letter.message(), payloads);
         }
-        return new Letters(urgent, out.toArray(), payloads);
+        return new RaftBatch(urgent, out.toArray(), payloads);
     }
 
-    List<Letter> unpack() {
+    List<RaftEnvelope> unpack() {
         ByteReader in = new ByteReader(packed);
         Iterator<byte[]> commands = payloads.iterator();
-        List<Letter> letters = new ArrayList<>();
+        List<RaftEnvelope> letters = new ArrayList<>();
         while (in.hasMore()) {
             ShardId shard = ShardId.read(in);
             long from = in.readSigned();
             long to = in.readSigned();
             Mark mark = new Mark(in.readSigned(), in.readSigned());
             int flags = readInt(in);
-            letters.add(new Letter(
+            letters.add(new RaftEnvelope(
                     shard,
                     from,
                     to,

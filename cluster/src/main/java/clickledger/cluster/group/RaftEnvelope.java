@@ -10,8 +10,8 @@ import clickledger.raft.Message;
  * @param from the sender's incarnation; the connection says which node it is on
  * @param to the addressee's incarnation. No other reads the letter.
  */
-record Letter(ShardId shard, long from, long to, Mark mark, Fitness fitness, Message message) {
-    Letter with(Message other) {
-        return new Letter(shard, from, to, mark, fitness, other);
+record RaftEnvelope(ShardId shard, long from, long to, Mark mark, Fitness fitness, Message message) {
+    RaftEnvelope with(Message other) {
+        return new RaftEnvelope(shard, from, to, mark, fitness, other);
     }
 }

@@ -11,12 +11,12 @@ import java.util.List;
  *     because a node that was away for very many restarts must not condemn an intact disk.
  * @param ends the last mark of each run that wrote something, the oldest first
  */
-public record Runs(long forgottenCount, List<Mark> ends) {
-    public static final Runs NONE = new Runs(0, List.of());
+public record LogEpochs(long forgottenCount, List<Mark> ends) {
+    public static final LogEpochs NONE = new LogEpochs(0, List.of());
 
     static final int MAX_LISTED = 1000;
 
-    public Runs {
+    public LogEpochs {
         ends = List.copyOf(ends);
     }
 
@@ -30,12 +30,12 @@ public record Runs(long forgottenCount, List<Mark> ends) {
     }
 
     /** As much as a node that holds this mark needs, to see that it is covered. */
-    public Runs since(Mark mark) {
+    public LogEpochs since(Mark mark) {
         int place = placeOf(mark.run());
-        return place < 0 ? this : new Runs(0, ends.subList(place, ends.size()));
+        return place < 0 ? this : new LogEpochs(0, ends.subList(place, ends.size()));
     }
 
-    Runs extendedTo(Mark mark) {
+    LogEpochs extendedTo(Mark mark) {
         if (mark.count() == mark().count()) {
             return this;
         }
@@ -45,7 +45,7 @@ public record Runs(long forgottenCount, List<Mark> ends) {
         }
         extended.add(mark);
         long forgotten = extended.size() > MAX_LISTED ? extended.removeFirst().count() : forgottenCount;
-        return new Runs(forgotten, extended);
+        return new LogEpochs(forgotten, extended);
     }
 
     private int placeOf(long run) {
