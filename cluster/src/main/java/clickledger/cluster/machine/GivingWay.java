@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the threads that serve clicks take a core from background work at once, which shortens the slowest confirmations. Linux does
  * that for threads under SCHED_IDLE, and for no nice value. But it would starve them on a machine with no time to spare, and with
- * them each collection that waits for one. So they give way only while the cores are not saturated. See journal/2027-01-06-giving-way.md.
+ * them each collection that waits for one. So they give way only while the cores are not saturated. See journal/decisions/2027-01-06-giving-way.md.
  */
 public final class GivingWay {
     private static final Logger LOG = LoggerFactory.getLogger(GivingWay.class);
