@@ -38,7 +38,7 @@ Random seeds missed seven of the model's counter-examples, so `DoubtTest` plays 
 
 The model leaves out pre-votes, timers, checkpoints, peers' marks, founding and 0.3.0. The simulation has all but the last. Neither covers an image with memory, or one from a lone replica's days.
 
-Half of the simulation's consensus schedules now put machines back while those that know better are cut off. With every disk trusted, 17 of 300 fork.
+Half of the simulation's consensus schedules now put machines back while those that know better are cut off. With every disk trusted, 17 of 300 fork. With the rules, 110,000 pass, and so do 300,000 such schedules of the core alone.
 Real clusters of three and five nodes were moved from 0.3.0 one node at a time, and one node back. Each then lost all processes and boot marks while mixed, resumed, and billed exactly.
 
 ## Choices in building it
@@ -55,7 +55,7 @@ Real clusters of three and five nodes were moved from 0.3.0 one node at a time, 
 - **"A successor may answer too, if the latest log names both."** It spared a word to a cluster of 0.2.0 that was killed amid a swap, whose marks name only the latest log. The model had no such rule, and it rested on reasoning alone.
   Seed 12090 of the core's schedules lost a committed entry by it: the older incarnation still ran, and was the only other holder. The rule is gone, and such a cluster needs the word.
 - **"Each result replaces the floor,"** as in the model, which has no timers. Taking a result uses up the vote in its term, and may raise the floor between a pre-vote and the vote. With slow disks, seed 1023045 of the core's schedules elected nobody in a hundred terms.
-  A result that is no lower is now dropped. To the model that is a lost message, so its proof still holds.
+  A result that is no lower is now dropped. A copy of the model with that change is clean in its seven scripts, in 500,000 seeds each of three and five voters, and in every state of the two small cases (18 and 38 million).
 - **"Founders can start in doubt, since all are up."** In 23 of 900 schedules a shard never recovered; in those that were traced, a founder had lost its disk before its first mark. A disk's id is as new as any incarnation, so it gets its boot marks when it is drawn.
 - **"Take the time for a term only if most voters' clocks agree."** That keeps one fast clock from putting all terms a year ahead. But a node has not read the others' clocks just after a start, which is when a false word forks. The later history then got the lower term, and 1 of 30 schedules of `LostSealTest` failed.
   Terms now follow the cluster time, and a word moves the term to the time, by the wall clock if there is no other.
