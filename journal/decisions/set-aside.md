@@ -46,3 +46,8 @@ Revocations and rules' voids are no longer made again. The runbook has the opera
 - "Rows that are too old to compare should count as lost." About 1 in 500 ordinary schedules leaps 62 days while a retired log waits, and raised a false alarm. Such rows can change no bill, so they now count as undecided.
 - "The evidence on the holder's own node is enough." The real test of a false word lost exactly one write, and showed nothing. An extra tick in that test hid the gap until an independent check objected. The tick is gone, and nodes ask each other.
 - "A false word shows when a mark contradicts its log." That was built, and missed 1 of 4 real runs, probably because a killed node forgets its latest marks. Now any later word counts, true or false.
+
+## An open false alarm
+
+Of 12,000 new whole-system schedules, from seed 77000000, one failed. In 77000225 a node retired a log whose `raft-meta` could not be read, and later set four of its rows aside.
+With that one check left out in a scratch run, every audit passed, so nothing confirmed was lost. Why the rows passed for committed has not been traced. None of the 12,000 showed an unexplained difference from the recount.
