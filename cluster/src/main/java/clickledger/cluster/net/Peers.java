@@ -42,6 +42,7 @@ public final class Peers {
     private final Rounds rounds;
     private final DistantLeaders distantLeaders = new DistantLeaders();
     private final Distance distance = new Distance();
+    private final AvoidedNodes avoided = new AvoidedNodes();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
@@ -132,6 +133,10 @@ public final class Peers {
 
     public boolean isUp(int node) {
         return node == self() || answering.getOrDefault(node, false);
+    }
+
+    public AvoidedNodes avoided() {
+        return avoided;
     }
 
     /** The node that claims to lead the shard in the highest term, among those that answer. */
