@@ -26,6 +26,11 @@ public interface Effects {
         return 0;
     }
 
+    /** Its turn to stand for a silent leader, given that by its place among the voters. Safety doesn't rest on it. */
+    default int turn(int byPlace) {
+        return byPlace;
+    }
+
     /** A number from 0 to {@code bound - 1}. */
     int random(int bound);
 }

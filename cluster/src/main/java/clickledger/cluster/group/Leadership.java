@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Leadership {
     private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
     private StallTimer commits = new StallTimer(RaftNetwork.TICK_MS);
     private @Nullable Leader leader;
+    private IntPredicate computes = _ -> true;
     private boolean ended;
 
     private record Heard(MemberId member, Fitness fitness, long sinceMs) {}
@@ -124,8 +126,25 @@ public final class Leadership {
         withLeader(_ -> raft.stepDown());
     }
 
-    /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. */
+    /** Says how to tell whether a node's replica has the shard's present state. */
+    public void setComputes(IntPredicate test) {
+        computes = test;
+    }
+
+    /** The {@link #candidates} that could take over now. */
     public List<MemberId> successors(long fitForMs) {
+        return candidates(fitForMs).stream()
+                .filter(member -> computes.test(member.node()))
+                .toList();
+    }
+
+    /** Whether a follower on that node has answered lately. */
+    public boolean hears(int node) {
+        return followers().anyMatch(follower -> follower.id().node() == node && follower.isAnswering());
+    }
+
+    /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. Some must warm first. */
+    public List<MemberId> candidates(long fitForMs) {
         Log log = raft.log();
         return followers()
                 .filter(follower ->

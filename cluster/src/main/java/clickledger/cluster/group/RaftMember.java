@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ public final class RaftMember {
     private Fitness fitness = new Fitness(false, false, false, false);
     private long maxBacklogBytes = Long.MAX_VALUE;
     private long distanceMs;
+    private IntUnaryOperator turns = IntUnaryOperator.identity();
     private long fedIndex = -1;
     private long releasedIndex;
     private long trimmedAwayIndex = -1;
@@ -264,10 +266,10 @@ public final class RaftMember {
         step(replica::wake);
     }
 
-    /** It also stops leading: a replica that starts again must find all its earlier proposals decided. */
-    public void detach() {
+    /** A replica that may have proposed can't keep the lead: it must find all those entries decided when it starts again. */
+    public void detach(boolean keepsLead) {
         stateMachine = null;
-        if (raft.leader() != null) {
+        if (raft.leader() != null && !keepsLead) {
             step(raft::stepDown);
         }
     }
@@ -292,6 +294,11 @@ public final class RaftMember {
     /** How much longer than usual it is to wait for votes, and for a follower's first answer. */
     public void setDistance(long allowanceMs) {
         distanceMs = allowanceMs;
+    }
+
+    /** See {@link Effects#turn}. */
+    public void setTurns(IntUnaryOperator byPlace) {
+        turns = byPlace;
     }
 
     public void fail(Throwable cause) {
@@ -515,6 +522,11 @@ public final class RaftMember {
         public long termAfter(long term) {
             long nowMs = network.fellows().clusterTimeMs().orElse(0);
             return nowMs > term ? nowMs : term + 1 + random(MAX_TERM_STEP);
+        }
+
+        @Override
+        public int turn(int byPlace) {
+            return turns.applyAsInt(byPlace);
         }
 
         @Override

@@ -139,7 +139,7 @@ final class Applier {
             resign();
         }
         // Every term begins with an entry, so a replica that has applied one of this term has all earlier ones.
-        if (barriers == null && status.leadsIn(appliedTerm)) {
+        if (barriers == null && status.leadsIn(appliedTerm) && replica().canLead()) {
             barriers = new ReadBarriers(this::readIndex, loop, appliedTerm, appliedIndex);
             LOG.info("{} leads in term {}", member.shard(), appliedTerm);
             replica().leadershipChanged(true);

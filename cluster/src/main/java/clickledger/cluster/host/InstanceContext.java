@@ -194,6 +194,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public List<Integer> computingNodes(ShardId shard) {
+        return services.shards().computingNodes(shard);
+    }
+
+    @Override
     public List<Integer> votingNodes(ShardId shard) {
         return services.shards().votingNodes(shard);
     }

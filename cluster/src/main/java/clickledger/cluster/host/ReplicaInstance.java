@@ -222,7 +222,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
 
     /** On the node's loop, after its end. Completes there once nothing of it touches the folder any more. */
     CompletableFuture<?> close() {
-        member.detach();
+        member.detach(false);
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));

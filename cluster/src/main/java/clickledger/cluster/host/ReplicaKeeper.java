@@ -22,6 +22,7 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -174,6 +175,7 @@ final class ReplicaKeeper implements FileSource.Holder {
                 Steps.done().thenComposeAsync(_ -> current.lineage.judge(apply, current.membership), loop);
             case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
             case ReadDigests read -> Steps.done().thenApplyAsync(_ -> running.detector.answer(read), loop);
+            case Compute _ -> Steps.done();
             default -> running.handle(request);
         };
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import clickledger.core.io.Since;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 
@@ -11,4 +12,30 @@ import java.util.List;
  * @param voters the nodes that vote in its group, as far as it knows
  */
 public record ReplicaReport(
-        ShardId shard, boolean serving, boolean leading, long term, long appliedIndex, List<Integer> voters) {}
+        ShardId shard,
+        boolean serving,
+        boolean leading,
+        long term,
+        long appliedIndex,
+        List<Integer> voters,
+        @Since(3) boolean storing,
+        @Since(3) boolean warming) {
+
+    public ReplicaReport(
+            ShardId shard, boolean serving, boolean leading, long term, long appliedIndex, List<Integer> voters) {
+        this(shard, serving, leading, term, appliedIndex, voters, false, false);
+    }
+
+    public Duty duty() {
+        return storing ? Duty.STORING : warming ? Duty.WARMING : Duty.COMPUTING;
+    }
+
+    /** Whether it has the shard's present state. */
+    public boolean computes() {
+        return serving && duty() == Duty.COMPUTING;
+    }
+
+    public ReplicaReport notServing() {
+        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming);
+    }
+}

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request to a shard's leader, wherever that is, and follows the leader when it changes. */
@@ -93,9 +94,18 @@ public final class Router implements Shards {
 
     @Override
     public List<Integer> servingNodes(ShardId shard) {
+        return nodesWhere(shard, ReplicaReport::serving);
+    }
+
+    @Override
+    public List<Integer> computingNodes(ShardId shard) {
+        return nodesWhere(shard, ReplicaReport::computes);
+    }
+
+    private List<Integer> nodesWhere(ShardId shard, Predicate<ReplicaReport> wanted) {
         return peers.nodes().stream()
                 .filter(node -> node.replicas().stream()
-                        .anyMatch(replica -> replica.shard().equals(shard) && replica.serving()))
+                        .anyMatch(replica -> replica.shard().equals(shard) && wanted.test(replica)))
                 .map(node -> node.member().id())
                 .toList();
     }

@@ -12,6 +12,8 @@ public enum FormatGate {
     // A replica's life
     /** The requests about rows that are set aside. */
     SET_ASIDE(3),
+    /** Replicas beyond those that must compute only store the log. */
+    STORING_REPLICAS(3),
 
     // The nodes and their shards
     /** A new node may skip ids that a lost history gave out. */

@@ -67,6 +67,11 @@ public interface Replica {
         return List.of();
     }
 
+    /** If not, it is never told that it leads, even if its member has won an election. */
+    default boolean canLead() {
+        return true;
+    }
+
     /** Called with true once this replica leads and has applied every entry of earlier terms. */
     void leadershipChanged(boolean leading);
 

@@ -17,6 +17,11 @@ public interface Shards {
     /** The nodes last heard to run a serving replica of the shard. A hint: never count a majority from it. */
     List<Integer> servingNodes(ShardId shard);
 
+    /** Those of them whose replicas apply the log. The others only store it, and hold the files. */
+    default List<Integer> computingNodes(ShardId shard) {
+        return servingNodes(shard);
+    }
+
     /** The nodes that vote by the last word of the shard's leader, be they up or not. None if no leader is heard. Only a hint too. */
     default List<Integer> votingNodes(ShardId shard) {
         return servingNodes(shard);
