@@ -2,6 +2,7 @@ package clickledger.server.http;
 
 import clickledger.core.replica.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a request with an RFC 9457 problem document. Throw it from a handler, or fail the handler's future with it. */
 public final class Problem extends RuntimeException {
@@ -10,6 +11,9 @@ public final class Problem extends RuntimeException {
     private final int status;
     private final String code;
     private final String detail;
+
+    /** Kept, since an overloaded node gives one problem to many requests. Two threads may each make it. */
+    private transient @Nullable Reply reply;
 
     /** The document. Programs tell problems apart by {@code code}; {@code detail} is for people. */
     public record ProblemDocument(String type, String title, int status, String code, String detail) {}
@@ -77,8 +81,13 @@ public final class Problem extends RuntimeException {
     }
 
     public Reply reply() {
-        String title = HttpResponseStatus.valueOf(status).reasonPhrase();
-        return Reply.of(
-                status, CONTENT_TYPE, Json.write(new ProblemDocument("about:blank", title, status, code, detail)));
+        Reply made = reply;
+        if (made == null) {
+            String title = HttpResponseStatus.valueOf(status).reasonPhrase();
+            made = Reply.of(
+                    status, CONTENT_TYPE, Json.write(new ProblemDocument("about:blank", title, status, code, detail)));
+            reply = made;
+        }
+        return made;
     }
 }

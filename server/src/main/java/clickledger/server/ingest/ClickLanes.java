@@ -5,6 +5,7 @@ import clickledger.server.http.Caller;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +27,8 @@ final class ClickLanes {
     private final Intake<ClickPart> ordinary;
     private final Intake<ClickPart> replays;
 
+    private final LongAdder storedClicks = new LongAdder();
+
     /** By the token's name. */
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
 
@@ -42,10 +45,15 @@ final class ClickLanes {
         Sender sender = senderOf(call.caller());
         return laneOf(sender).take(call, reader).thenApply(answer -> {
             int stored = answer.accepted() + answer.duplicate();
+            storedClicks.add(stored);
             double share = sender.duplicateShare;
             sender.duplicateShare = share + (answer.duplicate() - share * stored) / Math.max(RECENT_CLICKS, stored);
             return answer;
         });
+    }
+
+    long storedClicks() {
+        return storedClicks.sum();
     }
 
     int unansweredItems() {

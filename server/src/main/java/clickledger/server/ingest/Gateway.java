@@ -5,6 +5,8 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
+import clickledger.server.http.Call;
+import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
 import clickledger.server.http.Json;
 import clickledger.server.http.Reply;
@@ -12,6 +14,7 @@ import clickledger.server.http.Route;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class Gateway {
     private final String currency;
     private final ClickLanes clicks;
     private final Intake<VerdictPart> verdicts;
+    private final VerdictPace verdictPace = new VerdictPace();
     private final ItemCounts clickCounts;
     private final ItemCounts verdictCounts;
 
@@ -88,13 +92,23 @@ public final class Gateway {
                                         .thenApply(answer -> reply(answer, clickCounts))),
                 Route.post("/v1/verdicts", "Void clicks, or retract voids")
                         .allow(Role.FRAUD)
-                        .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, _ -> verdicts.admit())
-                        .to(
-                                WriteAnswer.class,
-                                call -> verdicts.take(
-                                                call,
-                                                new VerdictReader(call.caller().name()))
-                                        .thenApply(answer -> reply(answer, verdictCounts))));
+                        .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, this::admitVerdicts)
+                        .to(WriteAnswer.class, this::takeVerdicts));
+    }
+
+    private void admitVerdicts(Caller caller) {
+        verdicts.admit();
+        if (clicks.report().refusing()) {
+            verdictPace.admit(caller.name(), clicks.storedClicks(), System.nanoTime());
+        }
+    }
+
+    private CompletableFuture<Reply> takeVerdicts(Call call) {
+        String token = call.caller().name();
+        return verdicts.take(call, new VerdictReader(token)).thenApply(answer -> {
+            verdictPace.answered(token, Objects.requireNonNull(answer.pending()));
+            return reply(answer, verdictCounts);
+        });
     }
 
     private static Reply reply(WriteAnswer answer, ItemCounts counts) {

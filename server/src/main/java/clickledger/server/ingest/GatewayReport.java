@@ -7,7 +7,7 @@ import clickledger.core.replica.Request;
  * How a node's gateway is coping.
  *
  * @param refusedRequests the writes that it has refused whole for lack of room in a shard, since it started
- * @param refusing whether it has done so in the last few seconds
+ * @param refusing whether it has done so, or refused a full shard's items, in the last few seconds
  */
 @Format("gateway.report")
 public record GatewayReport(long refusedRequests, boolean refusing) {

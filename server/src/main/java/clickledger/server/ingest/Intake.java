@@ -9,20 +9,21 @@ import clickledger.server.http.Problem;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** The way of one kind of item from a request's body to the click shards, and of the results back. */
 final class Intake<P extends Part> {
-    private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
+    private final Problem atCapacity =
+            Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again");
+    private final Problem notAnswering =
+            Problem.unavailable("no click shard is answering; nothing was stored, so send it again");
 
     private final ShardMap map;
     private final List<ShardQueue<P>> queues;
     private final RequestCoalescer<P> coalescer;
     private final boolean countsPending;
     private final LongAdder refusedRequests = new LongAdder();
-    private volatile long refusedNs = System.nanoTime() - RECENT_NS;
 
     Intake(
             ShardMap map,
@@ -39,25 +40,32 @@ final class Intake<P extends Part> {
     }
 
     /**
-     * Refuses a request whole, before any work is spent on it, while a shard is working as fast as it can. A shard
-     * that is failing costs only its own items, so that the others go on.
+     * Refuses a request whole, before any work is spent on it, while most shards are short of room. Taking it in part would
+     * then feed the overload, since many senders repeat all of a request. A few shards that are full or failing cost only their own
+     * items.
      */
     void admit() {
-        boolean allFull = true;
+        int halfFull = 0;
+        int full = 0;
+        boolean anyAtCapacity = false;
         for (ShardQueue<P> queue : queues) {
-            boolean full = queue.isFull();
-            if (full && !queue.isStalled()) {
-                throw counted(
-                        Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again"));
+            halfFull += queue.isHalfFull() ? 1 : 0;
+            if (queue.isFull()) {
+                full++;
+                anyAtCapacity |= !queue.isStalled();
             }
-            allFull &= full;
         }
-        if (allFull) {
-            throw counted(Problem.unavailable("no click shard is answering; nothing was stored, so send it again"));
+        if (anyAtCapacity && 2 * halfFull > queues.size()) {
+            throw counted(atCapacity);
+        }
+        if (full == queues.size()) {
+            throw counted(notAnswering);
         }
     }
 
     CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
+        // The room may have gone while the body came.
+        admit();
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
         ParsedBatch<P> batch = new ParsedBatch<>(reader, map, call.body().length());
@@ -75,13 +83,12 @@ final class Intake<P extends Part> {
     }
 
     GatewayReport report() {
-        return new GatewayReport(refusedRequests.sum(), System.nanoTime() - refusedNs < RECENT_NS);
+        return new GatewayReport(refusedRequests.sum(), queues.stream().anyMatch(ShardQueue::hasRefusedLately));
     }
 
     private Problem counted(Problem refusal) {
         refusedRequests.increment();
         queues.forEach(ShardQueue::noteRefusal);
-        refusedNs = System.nanoTime();
         return refusal;
     }
 }

@@ -58,7 +58,7 @@ final class ItemLimit {
         return items;
     }
 
-    /** The node has refused a request, for the sake of any shard. */
+    /** The node has refused items of this shard, or a whole request. */
     void refused() {
         refusedInWindow = true;
     }

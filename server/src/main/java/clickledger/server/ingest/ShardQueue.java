@@ -20,14 +20,18 @@ final class ShardQueue<P extends Part> {
     /** A shard that has stored nothing for this long is failing, not just busy. */
     private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
     private static final int MESSAGE_BYTES = 1 << 20;
 
     private final Shards shards;
     private final ShardId shard;
     private final Function<List<P>, Request<Stored>> join;
     private final ItemLimit limit;
+    private final Refusal atCapacity;
+    private final Refusal notAnswering;
     private final AtomicInteger unansweredItems = new AtomicInteger();
     private volatile long progressNs = System.nanoTime();
+    private volatile long refusedNs = System.nanoTime() - RECENT_NS;
 
     /** Whether the last message failed while the shard was stalled. The queue that this empties is no progress. */
     private volatile boolean silent;
@@ -37,6 +41,8 @@ final class ShardQueue<P extends Part> {
         this.shard = shard;
         this.join = join;
         limit = new ItemLimit(usualItems);
+        atCapacity = new Refusal(Refusal.Code.OVERLOADED, shard + " is at its capacity");
+        notAnswering = new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering");
     }
 
     int unansweredItems() {
@@ -47,9 +53,18 @@ final class ShardQueue<P extends Part> {
         return unansweredItems.get() >= limit.items();
     }
 
-    /** The node has refused a request, for the sake of any shard. */
+    boolean isHalfFull() {
+        return 2L * unansweredItems.get() >= limit.items();
+    }
+
+    /** The node has refused items of this shard, or a whole request. */
     void noteRefusal() {
         limit.refused();
+        refusedNs = System.nanoTime();
+    }
+
+    boolean hasRefusedLately() {
+        return System.nanoTime() - refusedNs < RECENT_NS;
     }
 
     boolean isStalled() {
@@ -58,8 +73,13 @@ final class ShardQueue<P extends Part> {
 
     /** Counts the part as under way, and then it must be sent; or refuses it. */
     boolean admit(P part) {
-        if (isFull() && isStalled()) {
-            part.refused(new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering"));
+        if (isFull()) {
+            if (isStalled()) {
+                part.refused(notAnswering);
+            } else {
+                noteRefusal();
+                part.refused(atCapacity);
+            }
             return false;
         }
         if (unansweredItems.getAndAdd(part.items()) == 0 && !silent) {

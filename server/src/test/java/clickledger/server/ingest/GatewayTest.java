@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -268,42 +269,93 @@ class GatewayTest {
             await().until(() -> cluster.asked(StoreAttempts.class).size() == held.size());
         }
 
-        String mixed = array(Stream.of(0, 1).flatMap(shard -> idsOn(shard, "c").limit(1)));
-        Answer answer = await().until(() -> client.post("/v1/clicks", mixed), it -> it.status() == 503);
+        Supplier<String> mixed = () -> array(Stream.of(0, 1)
+                .flatMap(shard -> idsOn(shard, cluster.attempts.size() + "-").limit(1)));
+        Answer answer = await().until(() -> client.post("/v1/clicks", mixed.get()), it -> it.status() == 503);
         assertThat(answer.json().get("accepted").asInt()).isEqualTo(1);
         assertThat(answer.json().at("/results/0/code").asString()).isEqualTo("unavailable");
 
         recovered.complete(null);
         assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
-        assertThat(client.post("/v1/clicks", mixed).status()).isEqualTo(200);
+        assertThat(client.post("/v1/clicks", mixed.get()).status()).isEqualTo(200);
+    }
+
+    /** Has shards 0 and 1 hold this many clicks, and the first then answer one more, to show that it works. Returns what releases them. */
+    private Runnable fill(int first, int second) {
+        CompletableFuture<Void> working = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        cluster.on(
+                StoreAttempts.class,
+                (shard, rows) -> rows.count() == 2
+                        ? cluster.store(shard, rows)
+                        : (rows.count() == 1 ? working : released).thenApply(_ -> cluster.store(shard, rows)));
+        List<CompletableFuture<Answer>> held = new ArrayList<>();
+        hold(1, second, held);
+        hold(0, 1, held);
+        hold(0, first, held);
+        working.complete(null);
+        return () -> {
+            released.complete(null);
+            assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
+        };
+    }
+
+    private void hold(int shard, int clicks, List<CompletableFuture<Answer>> held) {
+        for (int left = clicks; left > 0; left -= 10_000) {
+            String body = array(idsOn(shard, "held").limit(Math.min(left, 10_000)));
+            held.add(client.send("POST", "/v1/clicks", body.getBytes(UTF_8)));
+            await().pollInterval(Duration.ofMillis(5))
+                    .until(() -> cluster.asked(StoreAttempts.class).size() == held.size());
+        }
     }
 
     @Test
-    void whileAWorkingShardIsFullRequestsAreRefusedWholeAndUnread() {
-        Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
-        cluster.on(StoreAttempts.class, (shard, rows) -> {
-            CompletableFuture<Stored> answer = new CompletableFuture<>();
-            releases.add(() -> answer.complete(cluster.store(shard, rows)));
-            return answer;
-        });
-        List<CompletableFuture<Answer>> held = new ArrayList<>();
-        // 131,073 clicks, of which the first is answered to show that the shard works.
-        for (int clicks : IntStream.range(0, 15)
-                .map(i -> i == 0 ? 1 : i < 14 ? 10_000 : 1_072)
-                .toArray()) {
-            held.add(client.send(
-                    "POST", "/v1/clicks", array(idsOn(0, "held").limit(clicks)).getBytes(UTF_8)));
-            await().pollInterval(Duration.ofMillis(5)).until(() -> releases.size() == held.size());
-        }
-        releases.remove().run();
+    void aFullShardRefusesOnlyItsOwnClicks() {
+        Runnable release = fill(131_072, 65_535);
+        String mixed =
+                array(Stream.of(0, 1, 2).flatMap(shard -> idsOn(shard, "c").limit(2)));
+
+        Answer answer = client.post("/v1/clicks", mixed);
+
+        assertThat(answer.status()).isEqualTo(429);
+        assertThat(answer.header("Retry-After")).isEqualTo("1");
+        assertThat(answer.json().get("accepted").asInt()).isEqualTo(4);
+        assertThat(answer.json().at("/results/1")).isEqualTo(parse("""
+                {"index": 1, "status": "retry", "code": "overloaded", "detail": "click-0 is at its capacity"}"""));
+        release.run();
+        assertThat(client.post("/v1/clicks", mixed).text())
+                .startsWith("{\"accepted\":2,\"duplicate\":4,\"rejected\":0,\"retry\":0,");
+    }
+
+    @Test
+    void whileMostShardsAreShortOfRoomRequestsAreRefusedWholeAndUnread() {
+        Runnable release = fill(131_072, 65_536);
 
         Answer refused = client.post("/v1/clicks", "not even JSON");
 
         assertThat(refused.status()).isEqualTo(429);
         assertThat(refused.header(TYPE)).isEqualTo("application/problem+json");
-        releases.forEach(Runnable::run);
-        assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
+        assertThat(refused.header("Retry-After")).isEqualTo("1");
+        release.run();
         assertThat(client.post("/v1/clicks", "not even JSON").status()).isEqualTo(400);
+    }
+
+    @Test
+    void voidsThatFindNoClickAreHeldBackOnlyWhileClicksAreRefused() {
+        String early = "{\"verdict_id\":\"v\",\"click_id\":\"early\",\"action\":\"void\"}";
+        for (int i = 0; i < 3; i++) {
+            assertThat(client.post("/v1/verdicts", early).json().get("pending").asInt())
+                    .isOne();
+        }
+        Runnable release = fill(131_072, 0);
+        assertThat(client.post("/v1/clicks", array(idsOn(0, "c").limit(2))).status())
+                .isEqualTo(429);
+
+        Answer held = await().pollInterval(Duration.ofMillis(5))
+                .until(() -> client.post("/v1/verdicts", early), answer -> answer.status() == 429);
+
+        assertThat(held.detail()).contains("ahead of their clicks");
+        release.run();
     }
 
     @Test

@@ -33,7 +33,7 @@ class ShardQueueTest {
         cluster.close();
     }
 
-    /** A queue that is full and not stalled gets the requests for all shards refused. */
+    /** A queue that is full and not stalled tells senders to slow down, and can get whole requests refused. */
     @Test
     void aSilentShardDoesNotPassForABusyOneAfterItsMessagesHaveTimedOut() {
         cluster.on(StoreAttempts.class, (_, _) -> {

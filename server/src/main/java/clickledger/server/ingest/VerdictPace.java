@@ -1,0 +1,54 @@
+package clickledger.server.ingest;
+
+import clickledger.server.http.Problem;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps verdicts in step with clicks. Refused clicks wait at their senders, so their voids would overtake them, and pile up in the
+ * shards to wait. While clicks are refused, each void that had to wait therefore holds its token back until more clicks are
+ * stored. A token whose voids find their clicks is never held back. Safe for any thread.
+ */
+final class VerdictPace {
+    /** A fifth of the usual share of voids, so that they fall back to their clicks. */
+    private static final int CLICKS_PER_WAITING_VOID = 500;
+
+    /** The flood may be the fraud that these voids are meant for, so some always get through. */
+    private static final long LONGEST_HOLD_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Problem ahead = Problem.overloaded(
+            "the cluster is at its capacity, and this token's voids are ahead of their clicks; nothing was stored, so send it again");
+
+    private static final class Sender {
+        /** Of its last answer. Requests are charged this as they come, since many may come before the next answer. */
+        int waitingVoids;
+
+        long heldUntilClicks;
+        long admittedNs;
+    }
+
+    /** By the token's name. Guarded by this. */
+    private final Map<String, Sender> senders = new HashMap<>();
+
+    /** Called only while clicks are refused. {@code storedClicks} counts all that this node has had stored. */
+    synchronized void admit(String token, long storedClicks, long nowNs) {
+        Sender sender = senders.get(token);
+        if (sender == null) {
+            return;
+        }
+        if (storedClicks < sender.heldUntilClicks && nowNs - sender.admittedNs < LONGEST_HOLD_NS) {
+            throw ahead;
+        }
+        sender.admittedNs = nowNs;
+        sender.heldUntilClicks = storedClicks + (long) sender.waitingVoids * CLICKS_PER_WAITING_VOID;
+    }
+
+    synchronized void answered(String token, int waitingVoids) {
+        if (waitingVoids == 0) {
+            senders.remove(token);
+        } else {
+            senders.computeIfAbsent(token, _ -> new Sender()).waitingVoids = waitingVoids;
+        }
+    }
+}
