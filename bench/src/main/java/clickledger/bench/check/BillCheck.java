@@ -62,7 +62,7 @@ final class BillCheck {
                 .forEach(invoice -> {
                     numbers.add(invoice.required("number").asLong());
                     long id = invoice.required("advertiser_id").asLong();
-                    long advertiser = id - traffic.advertiserId(0);
+                    long advertiser = traffic.advertiserOf(id);
                     if (advertiser < 0 || advertiser >= totals.size() || invoiced.get((int) advertiser)) {
                         differences.compare(invoiceName(period, id), "none or no second", ClickTotals.ofBill(invoice));
                     } else {
@@ -112,7 +112,7 @@ final class BillCheck {
                 .mapToObj(owner -> "/v1/periods/" + period + "/invoices/" + traffic.advertiserId(owner))
                 .flatMap(path -> client.list(path + "?limit=10000", "lines"))
                 .forEach(line -> {
-                    int ad = Math.toIntExact(line.required("ad_id").asLong() - traffic.adId(0));
+                    int ad = traffic.adOf(line.required("ad_id").asLong());
                     LocalDate service =
                             LocalDate.parse(line.required("service_period").asString());
                     if (expected.sampledAds.get(ad)) {

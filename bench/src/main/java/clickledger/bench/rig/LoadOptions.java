@@ -6,6 +6,7 @@ import clickledger.bench.run.LoadRun;
 import clickledger.bench.run.Progress;
 import clickledger.bench.run.Target;
 import clickledger.bench.traffic.Mix;
+import clickledger.bench.traffic.Numbering;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.RequestShape;
 import clickledger.bench.traffic.Scenario;
@@ -107,6 +108,15 @@ final class LoadOptions {
 
     @Option(names = "--times", paramLabel = "FORM", description = "epoch (the default) or rfc3339.")
     TrafficFormat.Times times = TrafficFormat.DEFAULT.times();
+
+    @Option(names = "--sources", paramLabel = "SHAPE", description = "short (the default) or long.")
+    TrafficFormat.Sources sources = TrafficFormat.DEFAULT.sources();
+
+    @Option(
+            names = "--ad-ids",
+            paramLabel = "SHAPE",
+            description = "The ids of ads and advertisers: dense (the default), or random over 63 bits.")
+    Numbering numbering = Numbering.DENSE;
 
     @Option(names = "--request-size", paramLabel = "N", description = "Attempts in a request (100).")
     int requestSize = 100;
@@ -231,11 +241,11 @@ final class LoadOptions {
         return new LoadPlan(
                 seed,
                 start,
-                Population.atScale(scale, skew),
+                Population.atScale(scale, skew, numbering),
                 new Schedule(stretches),
                 chosen.voidDelaysMs(length),
                 new LoadPlan.Sending(
-                        new TrafficFormat(ids, times),
+                        new TrafficFormat(ids, times, sources),
                         new RequestShape(requestSize, mixedSizes, uneven),
                         senders(manualClock),
                         part - 1,

@@ -1,6 +1,7 @@
 package clickledger.bench.run;
 
 import clickledger.bench.check.Billing;
+import clickledger.bench.traffic.Numbering;
 import clickledger.bench.traffic.Traffic;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
@@ -79,9 +81,11 @@ public final class Target {
 
     long unusedSeed() {
         return LongStream.rangeClosed(1, Traffic.MAX_SEED)
-                .filter(seed -> client.get("/v1/advertisers/" + Traffic.firstAdvertiserId(seed) + "/ledger?limit=1")
-                        .required("entries")
-                        .isEmpty())
+                .filter(seed -> Arrays.stream(Numbering.values())
+                        .map(numbering -> Traffic.firstAdvertiserId(seed, numbering))
+                        .allMatch(id -> client.get("/v1/advertisers/" + id + "/ledger?limit=1")
+                                .required("entries")
+                                .isEmpty()))
                 .findFirst()
                 .orElseThrow();
     }

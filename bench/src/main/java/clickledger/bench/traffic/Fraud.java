@@ -1,12 +1,13 @@
 package clickledger.bench.traffic;
 
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which clicks are voided, and when. One void in twenty is retracted after as long again.
+ *
+ * <p>A void that falls on a retry names an id that is never sent. So some voids always wait for their clicks, as in real traffic.
  *
  * <p>There are only a few distinct delays. So the verdicts that are due at some time are found by looking that far back
  * in the schedule, and no queue of future verdicts is needed.
@@ -16,7 +17,6 @@ public final class Fraud {
 
     private final Schedule schedule;
     private final List<Long> delaysMs;
-    private final LongPredicate isNewClick;
     private final double highestShare;
     private final Dice voided;
     private final Dice delay;
@@ -33,10 +33,9 @@ public final class Fraud {
         void verdict(long clickIndex, Case fraud, boolean retraction);
     }
 
-    Fraud(long seed, Schedule schedule, List<Long> delaysMs, LongPredicate isNewClick) {
+    Fraud(long seed, Schedule schedule, List<Long> delaysMs) {
         this.schedule = schedule;
         this.delaysMs = delaysMs.stream().distinct().toList();
-        this.isNewClick = isNewClick;
         highestShare = schedule.stretches().stream()
                 .mapToDouble(stretch -> stretch.mix().voided())
                 .max()
@@ -49,7 +48,7 @@ public final class Fraud {
     /** The void of the click first sent as this attempt, if it gets one. */
     public @Nullable Case caseOf(long index) {
         double draw = voided.share(index);
-        if (draw >= highestShare || draw >= schedule.stretchOf(index).mix().voided() || !isNewClick.test(index)) {
+        if (draw >= highestShare || draw >= schedule.stretchOf(index).mix().voided()) {
             return null;
         }
         long delayMs = delaysMs.get((int) delay.between(index, 0, delaysMs.size()));

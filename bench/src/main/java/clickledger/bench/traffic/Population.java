@@ -6,7 +6,7 @@ package clickledger.bench.traffic;
  * <p>Ordinary ads come first, by popularity, and are dealt to the advertisers in turn, which gives those the same skew.
  * Then comes the viral ad, and then the ads of the huge advertiser, who is numbered last.
  */
-public record Population(int advertisers, int ads, int hugeAdvertiserAds, double skew) {
+public record Population(int advertisers, int ads, int hugeAdvertiserAds, double skew, Numbering numbering) {
     /** Leaves ids above for freshness probes, within the million ids that one seed owns. */
     private static final int MAX_ADVERTISERS = 900_000;
 
@@ -23,9 +23,9 @@ public record Population(int advertisers, int ads, int hugeAdvertiserAds, double
     }
 
     /** At scale 1: 400,000 advertisers and 3 million ads. Larger scales only raise rates. */
-    public static Population atScale(double scale, double skew) {
+    public static Population atScale(double scale, double skew, Numbering numbering) {
         double size = Math.min(1, scale);
-        return new Population(scaled(400_000, size), scaled(3_000_000, size), scaled(250_000, size), skew);
+        return new Population(scaled(400_000, size), scaled(3_000_000, size), scaled(250_000, size), skew, numbering);
     }
 
     private static int scaled(int fullSize, double scale) {

@@ -58,7 +58,7 @@ public final class Traffic {
         delay = new Dice(seed, "delay");
         bid = new Dice(seed, "bid");
         price = new Dice(seed, "price");
-        fraud = new Fraud(seed, schedule, voidDelaysMs, this::isNewClick);
+        fraud = new Fraud(seed, schedule, voidDelaysMs);
     }
 
     public long seed() {
@@ -81,16 +81,30 @@ public final class Traffic {
         return fraud;
     }
 
-    public static long firstAdvertiserId(long seed) {
+    /** The id of a seed's busiest advertiser. */
+    public static long firstAdvertiserId(long seed, Numbering numbering) {
+        return numbering.idOf(firstAdvertiserNumber(seed));
+    }
+
+    private static long firstAdvertiserNumber(long seed) {
         return (seed - 1) * ADVERTISER_IDS_PER_SEED + 1;
     }
 
     public long advertiserId(int advertiser) {
-        return firstAdvertiserId(seed) + advertiser;
+        return population.numbering().idOf(firstAdvertiserNumber(seed) + advertiser);
+    }
+
+    /** It lies outside the population if the id is not one of this run's. */
+    public long advertiserOf(long advertiserId) {
+        return population.numbering().numberOf(advertiserId) - firstAdvertiserNumber(seed);
     }
 
     public long adId(int ad) {
-        return ad + 1L;
+        return population.numbering().idOf(ad + 1L);
+    }
+
+    public int adOf(long adId) {
+        return Math.toIntExact(population.numbering().numberOf(adId) - 1);
     }
 
     public boolean isNewClick(long index) {

@@ -1,8 +1,8 @@
 package clickledger.bench.traffic;
 
-/** How ids and times are spelled. */
-public record TrafficFormat(Ids ids, Times times) {
-    public static final TrafficFormat DEFAULT = new TrafficFormat(Ids.UUID, Times.EPOCH);
+/** How click ids, times and sources are spelled. */
+public record TrafficFormat(Ids ids, Times times, Sources sources) {
+    public static final TrafficFormat DEFAULT = new TrafficFormat(Ids.UUID, Times.EPOCH, Sources.SHORT);
 
     public enum Ids {
         /** A random UUID of 36 characters. */
@@ -16,5 +16,12 @@ public record TrafficFormat(Ids ids, Times times) {
     public enum Times {
         EPOCH,
         RFC3339
+    }
+
+    public enum Sources {
+        /** A thousand, such as {@code pub-17}. */
+        SHORT,
+        /** A hundred thousand, of 64 characters. */
+        LONG
     }
 }

@@ -17,7 +17,10 @@ public final class TrafficWriter {
     private static final byte[] RETRACT = ascii("\",\"action\":\"retract\",\"reason\":\"appeal upheld\"");
     private static final byte[] LONG_PREFIX = ascii("lanternfield/ad-exchange/region-1/edge-redirector/signed-clicks/");
 
-    private static final int SOURCES = 1000;
+    private static final byte[] PLACEMENT = ascii(".example/articles/placement-");
+
+    private static final int SHORT_SOURCES = 1000;
+    private static final int LONG_SOURCES = 100_000;
     private static final long VOID_NEEDS_EVENT_TIME_MS = 3_600_000;
 
     /** Keeps the dice of a second try at an id clear of all attempts' indexes. */
@@ -46,8 +49,21 @@ public final class TrafficWriter {
         line.text(AD_ID).number(traffic.adId(click.ad()));
         eventTime(click.eventTimeMs());
         line.text(COST).number(click.costMicros());
-        line.text(SOURCE).number(source.between(click.index(), 0, SOURCES)).text('"');
+        source(click.index());
         end(batch);
+    }
+
+    private void source(long clickIndex) {
+        line.text(SOURCE);
+        if (format.sources() == TrafficFormat.Sources.SHORT) {
+            line.number(source.between(clickIndex, 0, SHORT_SOURCES));
+        } else {
+            long placement = source.between(clickIndex, 0, LONG_SOURCES);
+            line.hex(source.bits(~(placement % SHORT_SOURCES)), 16)
+                    .text(PLACEMENT)
+                    .hex(source.bits(~placement), 16);
+        }
+        line.text('"');
     }
 
     public void addVerdict(long clickIndex, Fraud.Case fraud, boolean retraction, Batch.Builder batch) {

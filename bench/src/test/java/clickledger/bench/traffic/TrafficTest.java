@@ -39,7 +39,7 @@ class TrafficTest {
     @Test
     void aHistoryFillsEachOfTheLast23HoursAndNothingIsTooOld() {
         Schedule schedule = new Schedule(Scenario.history(23_000, 1000, 1, Mix.LANTERNFIELD));
-        Traffic traffic = new Traffic(1, START_MS, Population.atScale(0.1, 1), schedule, List.of(0L));
+        Traffic traffic = new Traffic(1, START_MS, Population.atScale(0.1, 1, Numbering.DENSE), schedule, List.of(0L));
 
         Map<Long, Long> byAgeInHours = attempts(traffic, TrafficFormat.DEFAULT).stream()
                 .collect(groupingBy(attempt -> Math.max(0, START_MS - attempt.eventTimeMs) / HOUR_MS, counting()));
@@ -120,13 +120,16 @@ class TrafficTest {
     void expectedTotalsMatchAPlainCountOfWhatIsSent(TrafficFormat.Ids ids) {
         Mix heavy = new Mix(0.2, 0.5, 0.3, Mix.LANTERNFIELD.late(), new Mix.Retries(0.5, 0.5), Idle.partition(7));
         Traffic traffic = minute(3, heavy);
-        Map<String, Attempt> clicks =
-                firstAttempts(attempts(traffic, new TrafficFormat(ids, TrafficFormat.Times.RFC3339)));
-        Set<String> voided =
-                new HashSet<>(verdictIds(traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH), "void"));
-        List<String> retracted = verdictIds(traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH), "retract");
+        Map<String, Attempt> clicks = firstAttempts(
+                attempts(traffic, new TrafficFormat(ids, TrafficFormat.Times.RFC3339, TrafficFormat.Sources.SHORT)));
+        Set<String> voided = new HashSet<>(verdictIds(
+                traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH, TrafficFormat.Sources.SHORT), "void"));
+        List<String> retracted = verdictIds(
+                traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH, TrafficFormat.Sources.SHORT), "retract");
         assertThat(retracted).isNotEmpty().allMatch(voided::remove);
-        assertThat(voided).allMatch(id -> clicks.remove(id) != null);
+        int voids = voided.size();
+        voided.removeIf(id -> clicks.remove(id) == null);
+        assertThat(voids - voided.size()).as("voids that wait").isCloseTo(voids / 2, withinPercentage(5));
 
         long costMicros =
                 clicks.values().stream().mapToLong(Attempt::costMicros).sum();
@@ -140,9 +143,36 @@ class TrafficTest {
     }
 
     @Test
+    void randomIdsArePositiveUseAllBitsAndLeadBackToTheirNumbers() {
+        long[] ids =
+                LongStream.rangeClosed(1, 10_000).map(Numbering.RANDOM::idOf).toArray();
+        assertThat(LongStream.of(ids).map(Numbering.RANDOM::numberOf).toArray())
+                .isEqualTo(LongStream.rangeClosed(1, 10_000).toArray());
+        assertThat(LongStream.of(ids)).allMatch(id -> id > 0);
+        assertThat(LongStream.of(ids).filter(id -> id >= 1L << 62).count()).isCloseTo(5_000L, withinPercentage(5));
+    }
+
+    @Test
+    void longSourcesHave64CharactersAndRarelyRepeat() {
+        TrafficFormat format =
+                new TrafficFormat(TrafficFormat.Ids.LONG, TrafficFormat.Times.RFC3339, TrafficFormat.Sources.LONG);
+        TrafficWriter writer = new TrafficWriter(minute(1, Mix.LANTERNFIELD), format);
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        Set<String> sources = new HashSet<>();
+        for (int index = 0; index < 5_000; index++) {
+            writer.addAttempt(index, batch);
+            sources.add(JSON.readTree(batch.build().toString()).get("source").asString());
+        }
+        assertThat(sources).hasSizeGreaterThan(4_500).allMatch(source -> source.length() == 64);
+    }
+
+    @Test
     void bothTimeFormatsNameTheSameInstants() {
         Traffic traffic = minute(1, Mix.LANTERNFIELD);
-        assertThat(attempts(traffic, new TrafficFormat(TrafficFormat.Ids.UUID, TrafficFormat.Times.RFC3339)))
+        assertThat(attempts(
+                        traffic,
+                        new TrafficFormat(
+                                TrafficFormat.Ids.UUID, TrafficFormat.Times.RFC3339, TrafficFormat.Sources.SHORT)))
                 .isEqualTo(attempts(traffic, TrafficFormat.DEFAULT));
     }
 
@@ -175,6 +205,8 @@ class TrafficTest {
                         TrafficFormat.DEFAULT,
                         weekMs,
                         traffic.schedule().durationMs()))
+                .filteredOn(
+                        verdict -> clicks.containsKey(verdict.get("click_id").asString()))
                 .hasSizeBetween(2_700, 3_100)
                 .allMatch(verdict -> verdict.get("event_time").asLong()
                         == clicks.get(verdict.get("click_id").asString()).eventTimeMs);
@@ -186,7 +218,8 @@ class TrafficTest {
 
     private static Traffic traffic(long seed, Scenario scenario, double rate, Duration duration, Mix mix) {
         Schedule schedule = new Schedule(scenario.stretches(rate, duration, mix, () -> 3));
-        return new Traffic(seed, START_MS, Population.atScale(0.1, 1), schedule, scenario.voidDelaysMs(duration));
+        return new Traffic(
+                seed, START_MS, Population.atScale(0.1, 1, Numbering.DENSE), schedule, scenario.voidDelaysMs(duration));
     }
 
     private static List<Attempt> attempts(Traffic traffic, TrafficFormat format) {
