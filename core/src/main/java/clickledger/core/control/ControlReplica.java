@@ -1,10 +1,14 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.credits.CreditKeeper;
 import clickledger.core.fraud.RuleTable;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -71,7 +75,9 @@ public final class ControlReplica implements Replica {
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         GapKeeper gap =
                 add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
-        add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap));
+        CreditKeeper credits = add(
+                CreditKeeper.NAME, saved, (control, state) -> new CreditKeeper(control, state, clock::nowMsOrRefuse));
+        add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap, credits));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
         add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
@@ -89,6 +95,12 @@ public final class ControlReplica implements Replica {
             @Override
             public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
                 return new ControlReplica(context, checkpoint, more, heapBytes);
+            }
+
+            @Override
+            public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                CreditKeeper.rebuild(spec, files, load(checkpoint).get(CreditKeeper.NAME), lost);
+                return checkpoint;
             }
 
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.
@@ -122,6 +134,11 @@ public final class ControlReplica implements Replica {
         }
         planCheckpoint();
         return result;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return concerns.values().stream().anyMatch(Concern::isCongested);
     }
 
     @Override
@@ -200,7 +217,9 @@ public final class ControlReplica implements Replica {
         return Futures.each(names, name -> concern(name).save()).thenApply(saved -> {
             SortedMap<String, byte[]> states = new TreeMap<>();
             for (int i = 0; i < names.size(); i++) {
-                states.put(names.get(i), saved.get(i).state());
+                if (saved.get(i).state().length > 0) {
+                    states.put(names.get(i), saved.get(i).state());
+                }
             }
             return new Checkpoint(
                     index,
@@ -215,7 +234,10 @@ public final class ControlReplica implements Replica {
         }
         saving = true;
         long index = appliedIndex;
-        context.loop().whenDone(capture(index).thenCompose(context::save), (_, failure) -> {
+        CompletableFuture<Void> stored = capture(index)
+                .thenCompose(checkpoint -> context.save(checkpoint)
+                        .thenRun(() -> concerns.values().forEach(concern -> concern.checkpointed(checkpoint.files()))));
+        context.loop().whenDone(stored, (_, failure) -> {
             saving = false;
             savedIndex = failure == null ? index : savedIndex;
             if (askedIndex > index) {

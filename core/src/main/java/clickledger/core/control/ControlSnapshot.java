@@ -1,9 +1,12 @@
 package clickledger.core.control;
 
+import clickledger.core.credits.CreditExtent;
+import clickledger.core.credits.CreditKeeper;
 import clickledger.core.fraud.RuleExtent;
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Since;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.sealing.SavedSeals;
@@ -17,21 +20,29 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The control shard's part of a backup, made from one checkpoint before the other shards' and one after. */
 public final class ControlSnapshot {
-    /** The tokens and rules that a checkpoint had, in brief. */
-    public record Extent(TokenExtent tokens, RuleExtent rules) {
+    /** The tokens, rules and credits that a checkpoint had, in brief. */
+    public record Extent(
+            TokenExtent tokens,
+            RuleExtent rules,
+            @Since(3) @Nullable CreditExtent credits) {
         public static Extent of(Checkpoint checkpoint) {
             return new Extent(
                     TokenExtent.of(stateOf(checkpoint, ControlReplica.TOKENS)),
-                    RuleExtent.of(stateOf(checkpoint, ControlReplica.RULES)));
+                    RuleExtent.of(stateOf(checkpoint, ControlReplica.RULES)),
+                    CreditExtent.of(ControlReplica.load(checkpoint).get(CreditKeeper.NAME)));
         }
 
         /** What another checkpoint lacks of them. {@code holding} gives a store that has one of its files. */
         public Optional<String> lackedBy(Checkpoint checkpoint, Function<FileRef, FileStore> holding) {
             if (!tokens.isIn(stateOf(checkpoint, ControlReplica.TOKENS), holding)) {
                 return Optional.of("it lacks a token or a revocation");
+            }
+            if (credits != null && !credits.isIn(ControlReplica.load(checkpoint).get(CreditKeeper.NAME), holding)) {
+                return Optional.of("it lacks a credit");
             }
             return rules.isIn(stateOf(checkpoint, ControlReplica.RULES))
                     ? Optional.empty()

@@ -37,6 +37,10 @@ public enum FormatGate {
     /** A rule's retraction may give reasons. */
     RETRACTION_REASONS(3),
 
+    // Credits and charges
+    /** Credits, their role, and the entry that cuts them before each seal. */
+    CREDITS(3),
+
 // Sealing and comparing replicas
 
 // Files, backups and tokens

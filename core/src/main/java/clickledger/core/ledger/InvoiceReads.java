@@ -3,11 +3,13 @@ package clickledger.core.ledger;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class InvoiceReads {
     private InvoiceReads() {}
 
-    /** Fails with {@code NOT_FOUND} if the advertiser has no lines. The page is of its lines. */
+    /** Fails with {@code NOT_FOUND} if the advertiser has neither lines nor credits. The page is of its lines. */
     @Format("invoices.read-invoice")
     public record ReadInvoice(int period, long firstNumber, long advertiserId, Page page)
             implements Request<InvoiceWithLines> {}
@@ -95,6 +97,7 @@ public final class InvoiceReads {
      * @param amountDue in the currency's minor unit
      * @param roundingMicros what rounding added
      * @param priorMicros the sum of the advertiser's earlier invoices, before rounding
+     * @param credits null if it has none
      */
     public record Invoice(
             long number,
@@ -103,8 +106,20 @@ public final class InvoiceReads {
             Amounts total,
             BigInteger amountDue,
             BigInteger roundingMicros,
-            BigInteger priorMicros) {
+            BigInteger priorMicros,
+            @Since(3) @Nullable CreditSum credits) {
+        /** Stands before the credits of a packed invoice that has any. No invoice has this number. */
+        private static final long HAS_CREDITS = -1;
+
+        public CreditSum creditSum() {
+            return Objects.requireNonNullElse(credits, CreditSum.ZERO);
+        }
+
         void write(ByteWriter rows) {
+            if (credits != null) {
+                rows.writeSigned(HAS_CREDITS);
+                credits.write(rows);
+            }
             rows.writeSigned(number);
             rows.writeSigned(advertiserId);
             rows.writeSigned(period);
@@ -115,14 +130,17 @@ public final class InvoiceReads {
         }
 
         static Invoice read(ByteReader rows) {
+            long first = rows.readSigned();
+            CreditSum credits = first == HAS_CREDITS ? CreditSum.read(rows) : null;
             return new Invoice(
-                    rows.readSigned(),
+                    credits == null ? first : rows.readSigned(),
                     rows.readSigned(),
                     (int) rows.readSigned(),
                     PackedPage.readAmounts(rows),
                     PackedPage.readMoney(rows),
                     PackedPage.readMoney(rows),
-                    PackedPage.readMoney(rows));
+                    PackedPage.readMoney(rows),
+                    credits);
         }
     }
 

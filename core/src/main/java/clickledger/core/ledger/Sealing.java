@@ -109,9 +109,17 @@ public final class Sealing {
      * Closes a period, through the leader, and writes its invoices. Periods close in order. Fails with
      * {@code CONFLICT} unless the period has as many {@code adjustments} as the sums that were compared. Asking
      * again gives the same answer.
+     *
+     * @param credits those that have been posted for it; null if it has none
      */
     @Format("ledger.close-period")
-    public record ClosePeriod(int period, long adjustments) implements Request<ClosedPeriod> {}
+    public record ClosePeriod(
+            int period, long adjustments, @Since(3) CreditPostings.@Nullable Total credits)
+            implements Request<ClosedPeriod> {
+        public ClosePeriod(int period, long adjustments) {
+            this(period, adjustments, null);
+        }
+    }
 
     /** Whether the asked replica has closed the period. With {@code current}, only the leader answers, after a read barrier. */
     @Format(value = "ledger.ask-closed", since = 2)
@@ -127,6 +135,7 @@ public final class Sealing {
      * @param entries how many entries are billed to the period
      * @param priorPeriod the part of {@code total} that is on prior-period lines
      * @param adjusted the part of {@code total} that is in {@code recount} entries
+     * @param credits those on its invoices, which are no part of {@code total}; null if there are none
      */
     @Format("ledger.closed-period")
     public record ClosedPeriod(
@@ -137,7 +146,20 @@ public final class Sealing {
             Amounts total,
             Amounts priorPeriod,
             Amounts adjusted,
-            long invoices) {}
+            long invoices,
+            @Since(3) CreditPostings.@Nullable Total credits) {
+        public ClosedPeriod(
+                int period,
+                String chainHead,
+                long entries,
+                long adjustments,
+                Amounts total,
+                Amounts priorPeriod,
+                Amounts adjusted,
+                long invoices) {
+            this(period, chainHead, entries, adjustments, total, priorPeriod, adjusted, invoices, null);
+        }
+    }
 
     /**
      * Hashes a closed period's invoices and evidence for its seal. Any replica that has closed the period answers from

@@ -18,7 +18,7 @@ public interface Concern {
     /** Applies what this concern gave to {@link ControlContext#propose}, and returns the proposer's result. */
     Object apply(Object entry);
 
-    /** All that its entries have built, for a checkpoint. */
+    /** All that its entries have built, for a checkpoint. A checkpoint leaves out a concern that gives no bytes. */
     byte[] state();
 
     /** What a checkpoint holds of one concern. */
@@ -34,4 +34,12 @@ public interface Concern {
     CompletableFuture<?> handle(Request<?> request);
 
     default void leadershipChanged(boolean leading) {}
+
+    /** A checkpoint with these files is saved, so those that only earlier ones name may be deleted. */
+    default void checkpointed(List<FileRef> files) {}
+
+    /** As {@link Replica#isCongested}. */
+    default boolean isCongested() {
+        return false;
+    }
 }

@@ -1,6 +1,7 @@
 package clickledger.core.sealing;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.credits.CreditKeeper;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
@@ -30,11 +31,14 @@ public final class Periods implements Concern {
     private final ClusterSpec spec;
     private final ClusterClock clock;
     private final GapKeeper gaps;
+    private final CreditKeeper credits;
     private SealChain chain;
     private @Nullable Sealer sealer;
 
     /** No period starts to seal while a restore's gap is not accepted. */
-    public Periods(ControlContext control, byte @Nullable [] saved, ClusterClock clock, GapKeeper gaps) {
+    public Periods(
+            ControlContext control, byte @Nullable [] saved, ClusterClock clock, GapKeeper gaps, CreditKeeper credits) {
+        this.credits = credits;
         this.gaps = gaps;
         this.control = control;
         this.spec = control.replica().spec();
@@ -101,7 +105,7 @@ public final class Periods implements Concern {
         if (sealer != null) {
             sealer.stop();
         }
-        sealer = leading ? new Sealer(control, clock, gaps, firstUnsealed(), chain) : null;
+        sealer = leading ? new Sealer(control, clock, gaps, credits, firstUnsealed(), chain) : null;
         if (sealer != null) {
             sealer.start();
         }

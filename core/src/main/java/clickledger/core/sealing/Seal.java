@@ -4,6 +4,7 @@ import clickledger.core.backup.Gap;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.ByShard;
 import java.math.BigInteger;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param statesDays whether that says how long the days before it were
  * @param rulesVersion the newest rules of counting that the recount knew
  * @param gaps those of the restores that the period followed
+ * @param credits null until the cluster has billed its first credit
  */
 @Format("seal")
 public record Seal(
@@ -39,7 +41,8 @@ public record Seal(
         String hash,
         @Since(1) @Nullable Integer rulesVersion,
         @Since(1) @Nullable List<Gap> gaps,
-        @Since(2) boolean statesDays) {
+        @Since(2) boolean statesDays,
+        @Since(3) @Nullable Credits credits) {
 
     /** Whether it has the hashes of the invoices and of the evidence. */
     public boolean commitsToTables() {
@@ -67,6 +70,9 @@ public record Seal(
             @Since(1) @Nullable Long rowsDigest,
             @Since(1) @Nullable List<CarriedFile> carried,
             @Since(1) @Nullable Judged judged) {}
+
+    /** The period's credits and charges, whose numbers run on from {@code firstNumber}. They are no part of its cost. */
+    public record Credits(long firstNumber, CreditSum sum, String sha256) {}
 
     /** A range of segment numbers, both ends included. */
     public record Segments(long first, long last) {

@@ -27,7 +27,7 @@ public final class SealDocument {
     public static byte[] bytes(ClusterSpec spec, Seal seal) {
         ObjectNode document = JsonNodeFactory.instance
                 .objectNode()
-                .put("format", seal.commitsToTables() ? 2 : 1)
+                .put("format", formatOf(seal))
                 .put("cluster_id", seal.clusterId())
                 .put("period", BillingCalendar.name(seal.period()))
                 .put("zone", spec.calendar().zone())
@@ -74,8 +74,23 @@ public final class SealDocument {
                 shard.put("invoices_root", close.invoicesRoot()).put("evidence_sha256", close.evidenceHash());
             }
         }
+        if (seal.credits() != null) {
+            document.putObject("credits")
+                    .put("first_number", seal.credits().firstNumber())
+                    .put("count", seal.credits().sum().count())
+                    .put("amount_micros", seal.credits().sum().micros())
+                    .put("sha256", seal.credits().sha256());
+        }
         document.put("previous_seal_hash", seal.previousHash());
         return (document + "\n").getBytes(UTF_8);
+    }
+
+    /** The oldest that can hold it, so that an older verifier refuses only what it can't check. */
+    private static int formatOf(Seal seal) {
+        if (seal.credits() != null) {
+            return 3;
+        }
+        return seal.commitsToTables() ? 2 : 1;
     }
 
     static String hash(ClusterSpec spec, Seal seal) {

@@ -3,9 +3,9 @@ package clickledger.core.sealing;
 import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.credits.CreditKeeper;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
-import clickledger.core.ledger.Sealing.ClosePeriod;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.HashPeriod;
 import clickledger.core.ledger.Sealing.HashedPeriod;
@@ -49,9 +49,16 @@ final class Sealer {
     private final List<Recounter> recounters;
     private final Adjuster adjuster;
     private final SealBasis basis;
+    private final CreditBilling credits;
     private boolean prepared;
 
-    Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, SealChain chain) {
+    Sealer(
+            ControlContext control,
+            ClusterClock clock,
+            GapKeeper gaps,
+            CreditKeeper credits,
+            int period,
+            SealChain chain) {
         this.gaps = gaps;
         this.control = control;
         this.context = control.replica();
@@ -65,6 +72,7 @@ final class Sealer {
                 .map(shard -> new Recounter(context, shard, period, null))
                 .toList();
         this.basis = new SealBasis(control);
+        this.credits = new CreditBilling(context, credits, period, chain.last(), waits);
         this.adjuster = new Adjuster(context, period, waits, recounters);
     }
 
@@ -80,7 +88,9 @@ final class Sealer {
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
         if (leftMs <= 0 && gaps.hindrance().isEmpty()) {
-            context.loop().orStop(waits.until("the recount and the ledger to agree", this::round));
+            context.loop()
+                    .orStop(credits.agree()
+                            .thenCompose(_ -> waits.until("the recount and the ledger to agree", this::round)));
             return;
         }
         if (!prepared && leftMs <= Math.min(HEAD_START_MS, calendar.graceMs())) {
@@ -141,6 +151,7 @@ final class Sealer {
                         recounts,
                         ByShard.inIdOrder(hashed),
                         gaps.gapsOf(period),
+                        credits.sealed(),
                         chain.last())));
     }
 
@@ -155,8 +166,7 @@ final class Sealer {
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {
-        return context.shards()
-                .callLeader(ledger, new ClosePeriod(period, compared.adjustments()), LEDGER_TIMEOUT_MS)
+        return credits.close(ledger, compared.adjustments())
                 .thenApply(closed -> {
                     Amounts recounted = compared.partitions().stream()
                             .map(Sealing.PartitionSum::total)

@@ -28,6 +28,7 @@ public final class Seals {
             ByShard<Result> recounts,
             ByShard<HashedPeriod> hashed,
             List<Gap> gaps,
+            Seal.@Nullable Credits credits,
             @Nullable Seal previous) {
         ByShard<ClosedPeriod> closes = hashed.map(HashedPeriod::closed);
         ByShard<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
@@ -50,7 +51,8 @@ public final class Seals {
                 hash,
                 ClickRules.VERSION,
                 gaps,
-                true);
+                true,
+                credits);
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 

@@ -78,6 +78,7 @@ class SealChainTest {
                 "" + period,
                 null,
                 null,
-                false);
+                false,
+                null);
     }
 }

@@ -77,7 +77,8 @@ class SealCacheTest {
                 hash,
                 2,
                 null,
-                true);
+                true,
+                null);
         return new PeriodStatus(DAY, PeriodStatus.State.SEALED, List.of(), seal);
     }
 

@@ -105,7 +105,8 @@ class ReadsTest {
                 "ab",
                 1,
                 List.of(),
-                false);
+                false,
+                null);
         cluster.on(GetPeriod.class, (_, read) -> {
             if (read.period() < DAY || read.period() > DAY + 1) {
                 throw new Refusal(Refusal.Code.NOT_FOUND, "no such period");
@@ -117,7 +118,7 @@ class ReadsTest {
     }
 
     private static InvoiceReads.Invoice invoice(long number, long advertiserId) {
-        return new InvoiceReads.Invoice(number, advertiserId, DAY, TOTAL, HUGE.negate(), BigInteger.TEN, HUGE);
+        return new InvoiceReads.Invoice(number, advertiserId, DAY, TOTAL, HUGE.negate(), BigInteger.TEN, HUGE, null);
     }
 
     @ParameterizedTest

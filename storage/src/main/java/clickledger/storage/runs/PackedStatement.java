@@ -4,26 +4,30 @@ import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Statement;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement as one file of three tables, in the row format of runs. A line has its service period in the place of the
  * minute. An account is one row in each of the other two: its total, with its invoice's place as the publish, and the
- * sum of its earlier invoices.
+ * sum of its earlier invoices. A statement with credits has a fourth table, with their count in the place of the clicks.
  */
 final class PackedStatement implements Statement {
     private static final int LINES = 0;
     private static final int TOTALS = 1;
     private static final int PRIOR_TOTALS = 2;
+    private static final int CREDITS = 3;
 
     private final SectionedFile file;
 
@@ -40,6 +44,7 @@ final class PackedStatement implements Statement {
     public Iterator<Account> accounts(long advertiserId) {
         RowCursor totals = file.table(TOTALS);
         RowCursor priorTotals = file.table(PRIOR_TOTALS);
+        LongFunction<CreditSum> credits = credits();
         return iterate(totals, totals.seek(advertiserId, 0, 0, 0), () -> {
             Row total = totals.row();
             priorTotals.seek(total.advertiserId, 0, 0, 0);
@@ -47,6 +52,7 @@ final class PackedStatement implements Statement {
                     total.advertiserId,
                     total.publish,
                     total.amounts(),
+                    credits.apply(total.advertiserId),
                     priorTotals.row().costMicros());
         });
     }
@@ -58,7 +64,24 @@ final class PackedStatement implements Statement {
             return null;
         }
         Amounts total = totals.row().amounts();
-        return new Account(advertiserId, totals.row().publish, total, nextPriorMicros.subtract(total.costMicros()));
+        CreditSum credits = credits().apply(advertiserId);
+        return new Account(
+                advertiserId,
+                totals.row().publish,
+                total,
+                credits,
+                nextPriorMicros.subtract(total.costMicros()).add(credits.micros()));
+    }
+
+    /** Gives the credits of advertisers that are asked for in order. */
+    private LongFunction<CreditSum> credits() {
+        if (!file.hasSection(CREDITS)) {
+            return _ -> CreditSum.ZERO;
+        }
+        RowCursor credits = file.table(CREDITS);
+        return advertiserId -> credits.seek(advertiserId, 0, 0, 0) && credits.row().advertiserId == advertiserId
+                ? new CreditSum(credits.row().clicks, credits.row().costMicros())
+                : CreditSum.ZERO;
     }
 
     @Override
@@ -91,7 +114,7 @@ final class PackedStatement implements Statement {
         };
     }
 
-    /** Writes the three tables side by side. */
+    /** Writes the tables side by side. */
     static final class FileWriter implements Statement.Writer {
         private final FileStore store;
         private final CheckedFile.Writer file;
@@ -99,6 +122,7 @@ final class PackedStatement implements Statement {
         private final TableWriter totals;
         private final TableWriter priorTotals;
         private final Row row = new Row();
+        private @Nullable TableWriter credits;
 
         FileWriter(FileStore store, String name) {
             this.store = store;
@@ -120,6 +144,14 @@ final class PackedStatement implements Statement {
             row.setKey(account.advertiserId(), 0, 0, 0);
             write(totals, account.invoice(), account.total());
             write(priorTotals, 0, new Amounts(0, 0, account.priorMicros()));
+            if (account.credits().count() > 0) {
+                credits = credits == null ? new TableWriter(file) : credits;
+                write(
+                        credits,
+                        0,
+                        new Amounts(
+                                account.credits().count(), 0, account.credits().micros()));
+            }
         }
 
         private void write(TableWriter table, long invoice, Amounts amounts) {
@@ -130,7 +162,11 @@ final class PackedStatement implements Statement {
 
         @Override
         public Statement finish() {
-            FileRef ref = SectionedFile.finish(file, List.of(lines.finish(), totals.finish(), priorTotals.finish()));
+            List<byte[]> sections = new ArrayList<>(List.of(lines.finish(), totals.finish(), priorTotals.finish()));
+            if (credits != null) {
+                sections.add(credits.finish());
+            }
+            FileRef ref = SectionedFile.finish(file, sections);
             return new PackedStatement(new CheckedFile(store, ref));
         }
 

@@ -37,12 +37,20 @@ final class SectionedFile {
     }
 
     byte[] section(int number) {
+        return loaded()[number];
+    }
+
+    boolean hasSection(int number) {
+        return number < loaded().length;
+    }
+
+    private byte[][] loaded() {
         byte[][] loaded = sections.get();
         if (loaded == null) {
             loaded = load();
             sections = new SoftReference<>(loaded);
         }
-        return loaded[number];
+        return loaded;
     }
 
     /** Opens the table whose index of pages is that section. */

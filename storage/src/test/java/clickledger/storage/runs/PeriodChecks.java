@@ -164,7 +164,8 @@ final class PeriodChecks {
                             one.total(),
                             one.amountDue(),
                             one.roundingMicros(),
-                            one.priorMicros()));
+                            one.priorMicros(),
+                            one.credits()));
         }
         for (long advertiserId : RandomSource.ADVERTISERS) {
             assertThat(shard.call(new InvoiceReads.ListInvoicesOf(advertiserId, period, 3))
@@ -214,7 +215,7 @@ final class PeriodChecks {
                 .subtract(askedCents.getOrDefault(advertiserId, BigInteger.ZERO));
         askedCents.merge(advertiserId, due, BigInteger::add);
         BigInteger rounding = due.multiply(BigInteger.valueOf(10_000)).subtract(total.costMicros());
-        return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior);
+        return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior, null);
     }
 
     /** Follows docs/internals/ledger.md, as an offline verifier would. */

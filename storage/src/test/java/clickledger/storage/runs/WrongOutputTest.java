@@ -124,6 +124,7 @@ class WrongOutputTest {
                         17,
                         field.equals("number") ? 2 : 1,
                         field.equals("total") ? Amounts.ZERO : right.total(),
+                        right.credits(),
                         field.equals("carried") ? BigInteger.ONE : BigInteger.ZERO)
                 : written);
         faultsLeft = 1;

@@ -112,6 +112,7 @@ final class BilledDays {
                 ByShard.inIdOrder(List.of(recount)),
                 ByShard.inIdOrder(List.of(hashed)),
                 List.of(),
+                null,
                 previous);
         control.apply(new ControlContext.Entry("periods", previous));
     }

@@ -133,8 +133,8 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
 
     /** Earlier invoices asked for exactly the rounded prior total, so rounding never piles up. */
     private Invoice invoiceOf(Account account, int period, long firstNumber) {
-        BigInteger costMicros = account.total().costMicros();
-        BigInteger due = minorUnits(account.priorMicros().add(costMicros)).subtract(minorUnits(account.priorMicros()));
+        BigInteger billedMicros = account.balanceMicros().subtract(account.priorMicros());
+        BigInteger due = minorUnits(account.balanceMicros()).subtract(minorUnits(account.priorMicros()));
         BigInteger dueMicros = due.multiply(BigInteger.TEN.pow(MICRO_DIGITS - currencyDigits));
         return new Invoice(
                 firstNumber + account.invoice() - 1,
@@ -142,8 +142,9 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
                 period,
                 account.total(),
                 due,
-                dueMicros.subtract(costMicros),
-                account.priorMicros());
+                dueMicros.subtract(billedMicros),
+                account.priorMicros(),
+                account.credits().count() == 0 ? null : account.credits());
     }
 
     private BigInteger minorUnits(BigInteger micros) {

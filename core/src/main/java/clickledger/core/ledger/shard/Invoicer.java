@@ -1,6 +1,8 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditPostings;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
@@ -39,6 +41,9 @@ final class Invoicer {
     private final Statement.Writer writer;
     private final Iterator<Account> earlierAccounts;
     private @Nullable Account earlier;
+    private final Iterator<CreditPostings.Posting> postings;
+    private CreditPostings.@Nullable Posting posting;
+    private CreditPostings.Total credited = CreditPostings.Total.NONE;
 
     private final Int2ObjectSortedMap<AdTotals> adsByServicePeriod = new Int2ObjectAVLTreeMap<>();
     private AdTotals ads = new AdTotals();
@@ -64,6 +69,7 @@ final class Invoicer {
             List<SortedRun> runs,
             int maxHeldLines,
             Iterator<Account> earlierAccounts,
+            Iterator<CreditPostings.Posting> postings,
             Statement.Writer writer) {
         this.calendar = calendar;
         this.chain = chain;
@@ -71,6 +77,8 @@ final class Invoicer {
         this.maxHeldLines = maxHeldLines;
         this.writer = writer;
         this.earlierAccounts = earlierAccounts;
+        this.postings = postings;
+        nextPosting();
         nextEarlier();
     }
 
@@ -86,6 +94,7 @@ final class Invoicer {
             }
             writeAdvertiser(advertiserId);
         }
+        invoiceCreditsThrough(Long.MAX_VALUE);
         carryThrough(Long.MAX_VALUE);
         return new ClosedPeriod(
                 chain.period(),
@@ -95,7 +104,8 @@ final class Invoicer {
                 total.amounts(),
                 priorPeriod,
                 adjusted.amounts(),
-                invoices);
+                invoices,
+                credited.orNull());
     }
 
     private void add(Row entry) {
@@ -127,6 +137,7 @@ final class Invoicer {
         adsEndMs = adsFromMs;
         heldLines = 0;
         if (billed != null) {
+            invoiceCreditsThrough(advertiserId - 1);
             writeAccount(advertiserId, billed);
             billed = null;
         }
@@ -180,12 +191,29 @@ final class Invoicer {
             priorMicros = earlier.balanceMicros();
             nextEarlier();
         }
-        writer.add(new Account(advertiserId, ++invoices, invoiced, priorMicros));
+        CreditSum credits = CreditSum.ZERO;
+        if (posting != null && posting.advertiserId() == advertiserId) {
+            credits = posting.sum();
+            credited = credited.plus(advertiserId, credits);
+            nextPosting();
+        }
+        writer.add(new Account(advertiserId, ++invoices, invoiced, credits, priorMicros));
+    }
+
+    /** These advertisers have credits, and no lines of clicks. */
+    private void invoiceCreditsThrough(long advertiserId) {
+        while (posting != null && posting.advertiserId() <= advertiserId) {
+            writeAccount(posting.advertiserId(), Amounts.ZERO);
+        }
+    }
+
+    private void nextPosting() {
+        posting = postings.hasNext() ? postings.next() : null;
     }
 
     private void carryThrough(long advertiserId) {
         while (earlier != null && earlier.advertiserId() <= advertiserId) {
-            writer.add(new Account(earlier.advertiserId(), 0, Amounts.ZERO, earlier.balanceMicros()));
+            writer.add(new Account(earlier.advertiserId(), 0, Amounts.ZERO, CreditSum.ZERO, earlier.balanceMicros()));
             nextEarlier();
         }
     }

@@ -3,8 +3,10 @@ package clickledger.core.ledger.shard;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeltaBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in a ledger shard's log. */
 sealed interface LedgerCommand {
@@ -35,5 +37,13 @@ sealed interface LedgerCommand {
     record Save() implements LedgerCommand {}
 
     @Format("ledger.log.close")
-    record Close(int period, long adjustments) implements LedgerCommand {}
+    record Close(int period, long adjustments, @Since(3) CreditPostings.@Nullable Total credits)
+            implements LedgerCommand {}
+
+    @Format(value = "ledger.log.post-credits", since = 3)
+    record PostCredits(CreditPostings.Post post) implements LedgerCommand {}
+
+    /** Opens the period again, unless the shard has reopened any since the leader looked. */
+    @Format(value = "ledger.log.reopen", since = 3)
+    record Reopen(int period, int reopenings) implements LedgerCommand {}
 }

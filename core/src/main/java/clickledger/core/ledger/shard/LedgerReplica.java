@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.io.Wire;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
@@ -114,11 +115,21 @@ public final class LedgerReplica implements Replica {
                 checkpoint(index);
                 return new SaveCheckpoint.Logged(index);
             }
+            case LedgerCommand.PostCredits(CreditPostings.Post post) -> positions.take(post);
+            case LedgerCommand.Reopen(int period, int reopenings) -> {
+                if (reopenings == positions.reopenings() && positions.reopen(period, positions.adjustments(period))) {
+                    writer.reopen(period);
+                    context.mended(
+                            Derived.STATEMENT,
+                            BillingCalendar.name(period)
+                                    + " was closed with other credits than the recount's, and is closed anew");
+                }
+            }
             case Close close -> {
                 if (positions.standsAt(close.period(), close.adjustments())
-                        && close.period() == positions.closedThrough() + 1) {
-                    positions.closeNext();
-                    writer.close(close.period(), positions.reopenings());
+                        && close.period() == positions.closedThrough() + 1
+                        && positions.has(close.credits())) {
+                    writer.close(close.period(), positions.reopenings(), positions.closeNext(close.credits()));
                     reads.catchUp();
                 }
             }
@@ -178,6 +189,14 @@ public final class LedgerReplica implements Replica {
                 case Sealing.Adjust adjust -> {
                     leadersIntake();
                     yield sealing.adjust(adjust);
+                }
+                case CreditPostings.Post post -> {
+                    leadersIntake();
+                    yield sealing.post(post);
+                }
+                case CreditPostings.Reopen reopen -> {
+                    leadersIntake();
+                    yield sealing.reopen(reopen);
                 }
                 case Sealing.ClosePeriod close -> {
                     leadersIntake();

@@ -2,6 +2,7 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
@@ -140,9 +142,9 @@ final class LedgerWriter {
         return viewIndex;
     }
 
-    void close(int period, int edition) {
+    void close(int period, int edition, @Nullable CreditPostings credits) {
         publishing.run(() -> {
-            statements.close(chains.getOrDefault(period, Chain.empty(period)), edition);
+            statements.close(chains.getOrDefault(period, Chain.empty(period)), edition, credits);
             chains.remove(period);
         });
     }

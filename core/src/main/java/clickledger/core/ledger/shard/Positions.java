@@ -2,6 +2,7 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.io.Since;
 import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.Publish.SourceRange;
 import clickledger.core.ledger.SourcePosition;
@@ -11,8 +12,10 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a ledger shard's state that applying an entry decides at once: how far each source has got, the pending
@@ -34,6 +37,7 @@ final class Positions {
     private int closedThrough;
     private int reopenings;
     private boolean netsVerdicts;
+    private @Nullable PostedCredits credits;
 
     /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
     record Saved(
@@ -42,7 +46,8 @@ final class Positions {
             long publishes,
             int closedThrough,
             SortedMap<Integer, Long> adjustments,
-            @Since(2) int reopenings) {
+            @Since(2) int reopenings,
+            @Since(3) @Nullable PostedCredits credits) {
 
         static Saved initial(ClusterSpec spec) {
             SourcePosition start = new SourcePosition(0, spec.createdAtMs(), 0);
@@ -52,7 +57,8 @@ final class Positions {
                     0,
                     spec.firstPeriod() - 1,
                     new TreeMap<>(),
-                    0);
+                    0,
+                    null);
         }
     }
 
@@ -65,6 +71,7 @@ final class Positions {
         publishes = saved.publishes();
         closedThrough = saved.closedThrough();
         reopenings = saved.reopenings();
+        credits = saved.credits();
         watermarkMs = lowestThroughMs(sources);
     }
 
@@ -72,7 +79,8 @@ final class Positions {
         if (!sources.equals(published)) {
             throw new IllegalStateException("a checkpoint must follow a publish");
         }
-        return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments), reopenings);
+        return new Saved(
+                published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments), reopenings, credits);
     }
 
     /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
@@ -169,8 +177,28 @@ final class Positions {
         return period > closedThrough && isDrained(period) && adjustments(period) == adjustmentCount;
     }
 
-    void closeNext() {
+    boolean wants(CreditPostings.Post post) {
+        return post.period() == closedThrough + 1 && PostedCredits.wants(credits, post);
+    }
+
+    void take(CreditPostings.Post post) {
+        if (wants(post)) {
+            credits = PostedCredits.plus(credits, post);
+        }
+    }
+
+    /** Whether all these credits have been posted. */
+    boolean has(CreditPostings.@Nullable Total total) {
+        return total == null || (credits != null && credits.areAllOf(total));
+    }
+
+    /** Hands over the credits that the close names, which it must {@link #has have}. */
+    @Nullable
+    CreditPostings closeNext(CreditPostings.@Nullable Total total) {
         closedThrough++;
+        PostedCredits posted = credits;
+        credits = null;
+        return total == null ? null : Objects.requireNonNull(posted).received();
     }
 
     /** Opens the period and all later ones again, if it is closed and has had exactly so many adjustments. Says whether it did. */

@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.read.InvoiceQueries;
@@ -9,11 +10,14 @@ import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.KeyRange;
 import clickledger.core.model.Partitions;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -89,12 +93,40 @@ final class SealHandler {
         });
     }
 
+    CompletableFuture<Done> post(CreditPostings.Post post) {
+        if (!positions.wants(post)) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        long previous = 0;
+        KeyRange own = context.initialRange();
+        for (CreditPostings.Posting posting : CreditPostings.unpack(post.rows())) {
+            if (posting.advertiserId() <= previous
+                    || !own.contains(Partitions.keyOfAdvertiser(posting.advertiserId()))) {
+                throw new Refusal(
+                        Refusal.Code.INVALID,
+                        "advertiser " + posting.advertiserId() + " is not this shard's, or is out of order");
+            }
+            previous = posting.advertiserId();
+        }
+        return context.log(new LedgerCommand.PostCredits(post)).thenApply(_ -> Done.DONE);
+    }
+
+    CompletableFuture<Done> reopen(CreditPostings.Reopen request) {
+        ReadHandler.requireClosed(context, positions, request.period());
+        LedgerCommand command = new LedgerCommand.Reopen(request.period(), positions.reopenings());
+        return writer.settled()
+                .thenCompose(_ -> writer.statements().of(request.period()))
+                .thenCompose(written -> Objects.equals(written.totals().credits(), request.billed())
+                        ? context.log(command).thenApply(_ -> Done.DONE)
+                        : CompletableFuture.completedFuture(Done.DONE));
+    }
+
     CompletableFuture<Sealing.ClosedPeriod> close(Sealing.ClosePeriod request) {
         int period = request.period();
         requireDrained(period);
         CompletableFuture<?> logged = period <= positions.closedThrough()
                 ? CompletableFuture.completedFuture(null)
-                : context.log(new LedgerCommand.Close(period, request.adjustments()));
+                : context.log(new LedgerCommand.Close(period, request.adjustments(), request.credits()));
         return logged.thenCompose(_ -> {
                     if (positions.adjustments(period) != request.adjustments()) {
                         throw new Refusal(

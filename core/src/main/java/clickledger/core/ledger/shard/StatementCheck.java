@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.WindowDigest;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -46,6 +48,7 @@ final class StatementCheck {
         long invoices = 0;
         long invoicesByAdvertiser = 0;
         long carried = 0;
+        CreditPostings.Total credited = CreditPostings.Total.NONE;
         for (Iterator<Account> accounts = statement.accounts(0); accounts.hasNext(); ) {
             Account account = accounts.next();
             if (account.invoice() != 0) {
@@ -53,12 +56,14 @@ final class StatementCheck {
                     return Optional.of("its invoices are numbered out of turn");
                 }
                 invoiced = invoiced.plus(account.total());
+                credited = credited.plus(account.advertiserId(), account.credits());
                 invoicesByAdvertiser += digest(account.advertiserId(), 0, 0, account.total());
             }
             carried += digest(account.advertiserId(), 0, 0, new Amounts(0, 0, account.priorMicros()));
         }
         if (invoicesByAdvertiser != linesByAdvertiser
                 || invoices != totals.invoices()
+                || !Objects.equals(credited.orNull(), totals.credits())
                 || !invoiced.equals(totals.total())) {
             return Optional.of("its invoices are not the sums of its lines");
         }

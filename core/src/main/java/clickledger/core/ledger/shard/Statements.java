@@ -3,6 +3,7 @@ package clickledger.core.ledger.shard;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Since;
+import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +58,14 @@ final class Statements {
      * A closed period. It has totals and a file once its statement is written.
      *
      * @param edition how often the shard had reopened periods before this close, so that no two statements share a name
+     * @param credits null if it has none, or once the statement holds them
      */
     record Saved(
             Chain chain,
             @Nullable ClosedPeriod totals,
             @Nullable FileRef file,
-            @Since(2) int edition) {}
+            @Since(2) int edition,
+            @Since(3) @Nullable CreditPostings credits) {}
 
     record Written(ClosedPeriod totals, Statement statement) {}
 
@@ -72,15 +76,21 @@ final class Statements {
      */
     private record Attempt(@Nullable Written written, Optional<String> fault, boolean isWrong) {}
 
-    private record Closed(Chain chain, int edition, CompletableFuture<Written> written) {
+    /** {@code credits} is emptied once the statement is written. */
+    private record Closed(
+            Chain chain,
+            int edition,
+            AtomicReference<@Nullable CreditPostings> credits,
+            CompletableFuture<Written> written) {
         Saved save() {
             return written.state() == Future.State.SUCCESS
                     ? new Saved(
                             chain,
                             written.resultNow().totals(),
                             written.resultNow().statement().file(),
-                            edition)
-                    : new Saved(chain, null, null, edition);
+                            edition,
+                            null)
+                    : new Saved(chain, null, null, edition, credits.get());
         }
     }
 
@@ -94,17 +104,21 @@ final class Statements {
 
     void restore(Saved saved) {
         if (saved.totals() == null || saved.file() == null) {
-            close(saved.chain(), saved.edition());
+            close(saved.chain(), saved.edition(), saved.credits());
         } else {
             Written written = new Written(saved.totals(), store.openStatement(saved.file()));
-            periods.add(new Closed(saved.chain(), saved.edition(), CompletableFuture.completedFuture(written)));
+            periods.add(new Closed(
+                    saved.chain(),
+                    saved.edition(),
+                    new AtomicReference<>(),
+                    CompletableFuture.completedFuture(written)));
         }
     }
 
     /** Starts the next period's statement. The run set must show all of its entries. */
-    void close(Chain chain, int edition) {
+    void close(Chain chain, int edition, @Nullable CreditPostings credits) {
         Closed previous = periods.isEmpty() ? null : periods.getLast();
-        Closed closed = new Closed(chain, edition, new CompletableFuture<>());
+        Closed closed = new Closed(chain, edition, new AtomicReference<>(credits), new CompletableFuture<>());
         periods.add(closed);
         steps.add(() -> writeUntilRight(closed, previous, FIRST_PAUSE_MS));
     }
@@ -163,7 +177,7 @@ final class Statements {
         }
         Chain chain = closed.chain();
         Written before = previous == null ? null : previous.written().resultNow();
-        return runSet.read(context.loop()::background, view -> write(view, chain, closed.edition(), before))
+        return runSet.read(context.loop()::background, view -> write(view, closed, before))
                 .exceptionally(Statements::lacksAFile)
                 .thenCompose(attempt -> {
                     fault = attempt.fault()
@@ -172,6 +186,7 @@ final class Statements {
                             .orElse(null);
                     if (fault == null) {
                         closed.written().complete(Objects.requireNonNull(attempt.written()));
+                        closed.credits().set(null);
                         return CompletableFuture.completedFuture(Done.DONE);
                     }
                     if (attempt.isWrong()) {
@@ -218,12 +233,17 @@ final class Statements {
         }
     }
 
-    private Attempt write(View view, Chain chain, int edition, @Nullable Written before) {
+    private Attempt write(View view, Closed closed, @Nullable Written before) {
+        Chain chain = closed.chain();
+        int edition = closed.edition();
+        CreditPostings credits = closed.credits().get();
+        Iterator<CreditPostings.Posting> postings = credits == null ? Collections.emptyIterator() : credits.postings();
         BillingCalendar calendar = context.spec().calendar();
         List<SortedRun> runs = view.runs(run -> run.mayBill(chain.period()));
         try (Statement.Writer writer =
                 store.writeStatement(BillingCalendar.name(chain.period()) + (edition == 0 ? "" : "-" + edition))) {
-            ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();
+            ClosedPeriod totals =
+                    new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), postings, writer).write();
             if (totals.entries() != chain.entries()) {
                 return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries()
                         + " in its chain");

@@ -2,6 +2,7 @@ package clickledger.core.ledger.store;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
 import java.math.BigInteger;
 import java.util.Iterator;
@@ -14,12 +15,12 @@ public interface Statement {
      * this statement.
      *
      * @param invoice the place of its invoice among the shard's, from 1, or 0 if it has none in this period
-     * @param priorMicros the sum of its earlier invoices
+     * @param priorMicros the sum of its earlier invoices, less their credits
      */
-    record Account(long advertiserId, long invoice, Amounts total, BigInteger priorMicros) {
+    record Account(long advertiserId, long invoice, Amounts total, CreditSum credits, BigInteger priorMicros) {
         /** The sum of all its invoices, this one included. */
         public BigInteger balanceMicros() {
-            return priorMicros.add(total.costMicros());
+            return priorMicros.add(total.costMicros()).subtract(credits.micros());
         }
     }
 

@@ -1,0 +1,27 @@
+package clickledger.core.ledger;
+
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
+import java.math.BigInteger;
+
+/** So many credits and charges, which together lower a bill by {@code micros}. */
+public record CreditSum(long count, BigInteger micros) {
+    public static final CreditSum ZERO = new CreditSum(0, BigInteger.ZERO);
+
+    public static CreditSum of(long amountMicros) {
+        return new CreditSum(1, BigInteger.valueOf(amountMicros));
+    }
+
+    public CreditSum plus(CreditSum other) {
+        return new CreditSum(count + other.count, micros.add(other.micros));
+    }
+
+    void write(ByteWriter rows) {
+        rows.writeUnsigned(count);
+        PackedPage.writeMoney(rows, micros);
+    }
+
+    static CreditSum read(ByteReader rows) {
+        return new CreditSum(rows.readUnsigned(), PackedPage.readMoney(rows));
+    }
+}
