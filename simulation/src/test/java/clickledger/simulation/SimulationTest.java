@@ -3,7 +3,6 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.simulation.Schedule.Outcome;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,12 +27,6 @@ class SimulationTest {
                 outcomes.stream().mapToLong(Outcome::seals).sum(),
                 outcomes.stream().mapToLong(Outcome::adjustments).sum());
         assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.seals() > 0);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "rows are set aside though no history was lost")
-    void aLogThatIsRetiredForDamageSetsNothingAside() {
-        assertThat(new Schedule(77_000_225).run().seals()).isPositive();
     }
 
     @Test

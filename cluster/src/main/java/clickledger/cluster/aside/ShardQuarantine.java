@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>One whose rows the shard has is deleted.
- *   <li>One with committed rows that the shard lacks is set aside, and so is one that can't be read. It stays until the shard has its
- *       rows, or an operator discards it.
+ *   <li>One with committed rows that the shard lacks is set aside. It stays until the shard has its rows, or an operator discards it.
+ *   <li>One that can't be read is listed with those, but keeps its place: a later read may show that nothing was lost.
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
  *       if there is {@link LossEvidence}. Otherwise it stays for a while, in case an operator knows better.
  * </ul>
@@ -58,6 +58,14 @@ final class ShardQuarantine {
 
         Case(Drop drop) {
             this.drop = drop;
+        }
+
+        boolean isUnreadable() {
+            return missingRows == null && failedReads >= READS_BEFORE_GIVING_UP;
+        }
+
+        boolean isListed() {
+            return drop.isSetAside() || isUnreadable();
         }
 
         boolean isUnconfirmed() {
@@ -109,14 +117,14 @@ final class ShardQuarantine {
 
     Stream<SetAside.Item> items() {
         return cases.values().stream()
-                .filter(each -> each.drop.isSetAside())
+                .filter(Case::isListed)
                 .map(each -> new SetAside.Item(
                         each.drop.id(), shard.toString(), folderOf(each), each.missingRows, each.problem));
     }
 
     int unchecked() {
         long known = cases.values().stream()
-                .filter(each -> !each.drop.isSetAside() && (each.missingRows == null || followsLoss(each)))
+                .filter(each -> !each.isListed() && (each.missingRows == null || followsLoss(each)))
                 .count();
         return (int) Math.max(known, changes == listedChanges ? 0 : 1);
     }
@@ -166,13 +174,13 @@ final class ShardQuarantine {
     }
 
     private CompletableFuture<Done> check(Case each) {
-        if (each.missingRows == null && each.failedReads < READS_BEFORE_GIVING_UP) {
+        if (each.missingRows == null && !each.isUnreadable()) {
             return compare(each).thenCompose(missing -> decide(each, missing));
         }
-        if (each.drop.isSetAside()) {
+        if (each.isListed()) {
             return Steps.done();
         }
-        if (each.missingRows == null || followsLoss(each)) {
+        if (followsLoss(each)) {
             return setAside(each);
         }
         evidence.askOthers();
