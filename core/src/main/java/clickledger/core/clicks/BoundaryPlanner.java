@@ -21,6 +21,7 @@ final class BoundaryPlanner {
     private final VerdictStore verdicts;
     private final int maxTicks;
     private final int maxRows;
+    private final double byteShare;
 
     BoundaryPlanner(ReplicaContext context, ClickMachine machine, IdIndex ids, VerdictStore verdicts) {
         this.machine = machine;
@@ -28,9 +29,17 @@ final class BoundaryPlanner {
         this.verdicts = verdicts;
         int segmentRows = context.spec().segmentRows();
         maxTicks = Math.min(MAX_TICKS, segmentRows);
-        // Shards fill at the same rate. With segments of one size they would all write their files in the same moment,
-        // and take every core from the clicks.
-        maxRows = segmentRows - segmentRows / 20 * (context.shard().index() % 5);
+        double twentieths = twentiethsOff(context.shard().index());
+        maxRows = segmentRows - (int) (Math.floorDiv(segmentRows, 20) * twentieths);
+        byteShare = 1 - twentieths / 20;
+    }
+
+    /**
+     * By how much a shard's segments stay below every bound. Shards fill at the same rate, so with segments of one size they
+     * would all write their files in the same moment, and take every core and the disk from the clicks.
+     */
+    static double twentiethsOff(int shard) {
+        return shard % 5 + Math.floorDiv(shard, 5) % 13 / 13.0;
     }
 
     /** For the entry that comes next, with so many attempts and verdicts, and bytes of them. */
@@ -41,7 +50,7 @@ final class BoundaryPlanner {
                         row -> row + MAX_ROWS_UNCHECKED)
                 .toArray();
         boolean rolls = ids.openRows() + rows >= maxRows
-                || ids.openIsFullWith(rows, bytes)
+                || ids.openIsFullWith(rows, bytes, byteShare)
                 || (ids.openRows() > 0 && stampMs - machine.rolledThroughMs() >= MAX_SEGMENT_AGE_MS)
                 || verdicts.openBytes() >= MAX_OPEN_VERDICT_BYTES
                 || machine.ticksSinceCheckpoint() + (tick ? 1 : 0) >= maxTicks;

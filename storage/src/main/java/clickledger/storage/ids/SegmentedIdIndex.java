@@ -195,12 +195,12 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public boolean openIsFullWith(int moreRows, int moreBytes) {
+    public boolean openIsFullWith(int moreRows, int moreBytes, double byteShare) {
         long rows = (long) openRows() + moreRows;
         long bytes = (long) segments.open().sizeBytes() + moreBytes;
         return rows >= segmentRows
-                || bytes >= MAX_SEGMENT_BYTES
-                || bytes + rows * ROW_OVERHEAD_BYTES >= segmentMemoryBytes;
+                || bytes >= byteShare * MAX_SEGMENT_BYTES
+                || bytes + rows * ROW_OVERHEAD_BYTES >= byteShare * segmentMemoryBytes;
     }
 
     /** The entry that fills a segment takes it past its share by a quarter at most. */

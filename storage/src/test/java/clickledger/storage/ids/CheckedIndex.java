@@ -121,7 +121,7 @@ final class CheckedIndex implements AutoCloseable {
             checkClick(attempt.clickId(), lookup.clickOf(attempt.clickId(), filed.get(attempt.clickId())));
         }
         index.appendAttempts(new AttemptRows(packed), nowMs, repeats, (_, _) -> {});
-        if (index.openIsFullWith(0, 0)) {
+        if (index.openIsFullWith(0, 0, 1)) {
             roll();
         }
         return decisions;

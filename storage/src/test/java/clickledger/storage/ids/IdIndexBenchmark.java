@@ -144,7 +144,7 @@ final class IdIndexBenchmark {
             throw new AssertionError("a wrong answer near id " + traffic.ids());
         }
         index.appendAttempts(traffic.rows(), traffic.stampMs(), repeats, (_, _) -> {});
-        if (index.openIsFullWith(0, 0)) {
+        if (index.openIsFullWith(0, 0, 1)) {
             roll();
         }
         batchNs.add(System.nanoTime() - startNs);

@@ -121,8 +121,12 @@ public interface IdIndex extends AutoCloseable {
     /** How many attempts and verdicts the open segment holds. */
     int openRows();
 
-    /** Whether so many more rows and bytes bring the open segment to a bound, so that it must be rolled after them. */
-    boolean openIsFullWith(int rows, int bytes);
+    /**
+     * Whether so many more rows and bytes bring the open segment to a bound, so that it must be rolled after them.
+     *
+     * @param byteShare how much of the bounds on its bytes it may use, up to 1
+     */
+    boolean openIsFullWith(int rows, int bytes, double byteShare);
 
     /** How many bytes of rows a leader may join in one entry. Every replica keeps several buffers that grow with it. */
     default int maxJoinedBytes() {
