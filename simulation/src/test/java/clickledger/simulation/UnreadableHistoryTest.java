@@ -1,17 +1,17 @@
 package clickledger.simulation;
 
-import java.util.List;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.model.AttemptRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import java.util.stream.IntStream;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A failover cuts a leader's last write short, and its log is then retired for read errors that pass. */
@@ -32,7 +32,8 @@ class UnreadableHistoryTest {
         world.nodes().stream()
                 .filter(other -> other.id() != leader.id())
                 .forEach(other -> world.network().cut(leader.id(), other.id()));
-        var _ = world.outside().callLeader(ShardId.click(0), new StoreAttempts(AttemptRows.pack(attempts("cut-short")), 10), 200);
+        var _ = world.outside()
+                .callLeader(ShardId.click(0), new StoreAttempts(AttemptRows.pack(attempts("cut-short")), 10), 200);
         scheduler.runFor(200);
         leader.crash();
         world.network().heal();
@@ -48,7 +49,7 @@ class UnreadableHistoryTest {
         leader.dataDisk().mendSectors();
         leader.start();
         await(leader::ready);
-scheduler.runFor(5000);
+        scheduler.runFor(5000);
 
         assertThat(operator.list()).isEmpty();
         assertThat(leader.dataDisk().paths("click-0/log.dropped/\\d+/log/raft-meta"))
@@ -57,7 +58,9 @@ scheduler.runFor(5000);
     }
 
     private List<Attempt> attempts(String prefix) {
-        return IntStream.range(0, 10).mapToObj(id -> new Attempt(prefix + id, 1, 1, time.nowMs(), 1000, null)).toList();
+        return IntStream.range(0, 10)
+                .mapToObj(id -> new Attempt(prefix + id, 1, 1, time.nowMs(), 1000, null))
+                .toList();
     }
 
     private void await(BooleanSupplier condition) {
