@@ -6,7 +6,11 @@ import clickledger.client.http.Nodes;
 import clickledger.client.http.NotSentException;
 import clickledger.client.http.Response;
 import clickledger.client.http.UnreachableException;
+import clickledger.client.http.Way;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One request other than a batch, tried on one node after another for as long as that is safe and may help. */
@@ -14,7 +18,10 @@ final class ApiCall extends Retried<Response> {
     /** A read's first try may meet a connection that has died in silence. The later ones are given all the time. */
     private static final Duration FIRST_SILENCE = Duration.ofSeconds(20);
 
+    private static final Pattern ADVERTISERS_PATH = Pattern.compile("/v1/advertisers/([0-9]{1,19})/");
+
     private final ApiRequest request;
+    private int tries;
     private boolean metSilence;
     private int unreachable;
 
@@ -24,10 +31,21 @@ final class ApiCall extends Retried<Response> {
     }
 
     @Override
-    ApiRequest nextRequest() {
+    CompletableFuture<Response> nextTry(Duration patience) {
         boolean isBrief =
                 request.isRead() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
-        return isBrief ? request.withTimeout(FIRST_SILENCE) : request;
+        return nodes.send(isBrief ? request.withTimeout(FIRST_SILENCE) : request, nextWay(), patience);
+    }
+
+    /** An advertiser's figures are the same from every node. Other answers may be the node's own. */
+    private Way nextWay() {
+        Matcher advertiser = ADVERTISERS_PATH.matcher(request.path());
+        if (!request.isRead() || !advertiser.lookingAt()) {
+            return Way.GIVEN_NODE;
+        }
+        return tries++ > 0
+                ? Way.NEXT_NODE
+                : Way.to(nodes.routes().leaderOfAdvertiser(Long.parseUnsignedLong(advertiser.group(1))));
     }
 
     @Override
@@ -58,6 +76,6 @@ final class ApiCall extends Retried<Response> {
         if (response == null) {
             return request.repeatable() || failure instanceof NotSentException;
         }
-        return response.status() == 429 || (response.isUnavailable() && request.repeatable());
+        return response.isOverloaded() || (response.isUnavailable() && request.repeatable());
     }
 }

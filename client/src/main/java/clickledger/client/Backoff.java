@@ -25,7 +25,7 @@ final class Backoff {
     long nextPauseMs(@Nullable Response response) {
         long pauseMs = ThreadLocalRandom.current().nextLong(limitMs / 2, limitMs + 1);
         limitMs = Math.min(2 * limitMs, LONGEST_MS);
-        if (response != null && response.status() == 429) {
+        if (response != null && response.isOverloaded()) {
             pauseMs += response.retryAfterMs();
         }
         return Math.max(0, Math.min((deadlineNs - System.nanoTime()) / 1_000_000, pauseMs));

@@ -3,6 +3,7 @@ package clickledger.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.client.http.Routes;
 import java.util.Arrays;
 
 /** The items of one request, as lines of JSON. */
@@ -25,7 +26,15 @@ public final class Batch {
     final byte[] body;
     private final int[] lineEnds;
 
-    private Batch(Kind kind, byte[] body, int[] lineEnds) {
+    /** Whether {@link OpenBatches} made it. */
+    final boolean isSorted;
+
+    /** Of all its items, when they were sorted; or {@link Routes#NO_NODE}. */
+    final int leader;
+
+    private Batch(Kind kind, byte[] body, int[] lineEnds, boolean isSorted, int leader) {
+        this.isSorted = isSorted;
+        this.leader = leader;
         this.kind = kind;
         this.body = body;
         this.lineEnds = lineEnds;
@@ -48,20 +57,32 @@ public final class Batch {
         }
         Builder part = new Builder(kind);
         for (int position : positions) {
-            int start = startOf(position);
-            part.addJson(body, start, lineEnds[position] - start - 1);
+            part.addJson(body, startOf(position), lengthOf(position));
         }
         return part.build().body;
     }
 
     /** Empty if the item has none. */
     String clickIdAt(int position) {
-        return ClientJson.readOrMissing(Arrays.copyOfRange(body, startOf(position), lineEnds[position]))
-                .path("click_id")
-                .asString("");
+        return ClickIds.of(body, startOf(position), lineEnds[position]);
     }
 
-    private int startOf(int position) {
+    /** {@link Routes#NO_NODE} unless these items have one leader. */
+    int leaderOf(int[] positions, Routes routes) {
+        int[] leaders = Arrays.stream(positions)
+                .map(position -> ClickIds.leader(routes, body, startOf(position), lineEnds[position]))
+                .distinct()
+                .limit(2)
+                .toArray();
+        return leaders.length == 1 ? leaders[0] : Routes.NO_NODE;
+    }
+
+    /** Without its line feed. */
+    int lengthOf(int position) {
+        return lineEnds[position] - startOf(position) - 1;
+    }
+
+    int startOf(int position) {
         return position == 0 ? 0 : lineEnds[position - 1];
     }
 
@@ -85,12 +106,7 @@ public final class Batch {
             // A string is searched many bytes at a time, which more than pays for the copy.
             String line = new String(json, offset, length, ISO_8859_1);
             requireOneLine(line);
-            if (bytes + length + 1 > body.length) {
-                body = Arrays.copyOf(body, 2 * (bytes + length + 1));
-            }
-            if (items == lineEnds.length) {
-                lineEnds = Arrays.copyOf(lineEnds, 2 * items);
-            }
+            grow(length + 1, 1);
             System.arraycopy(json, offset, body, bytes, length);
             for (int at = line.indexOf('\r'); at >= 0; at = line.indexOf('\r', at + 1)) {
                 // A node ends a line at CR too. To JSON a tab is the same: space between tokens, an error in a string.
@@ -109,8 +125,41 @@ public final class Batch {
             return items;
         }
 
+        /** Moves another's items behind its own, if all fit. */
+        boolean takeAllOf(Builder other) {
+            if (items + other.items > MAX_ITEMS || bytes + other.bytes > MAX_BYTES) {
+                return false;
+            }
+            grow(other.bytes, other.items);
+            System.arraycopy(other.body, 0, body, bytes, other.bytes);
+            for (int item = 0; item < other.items; item++) {
+                lineEnds[items++] = bytes + other.lineEnds[item];
+            }
+            bytes += other.bytes;
+            other.bytes = 0;
+            other.items = 0;
+            return true;
+        }
+
+        private void grow(int moreBytes, int moreItems) {
+            if (bytes + moreBytes > body.length) {
+                body = Arrays.copyOf(body, 2 * (bytes + moreBytes));
+            }
+            if (items + moreItems > lineEnds.length) {
+                lineEnds = Arrays.copyOf(lineEnds, 2 * (items + moreItems));
+            }
+        }
+
+        Batch buildFor(int leader) {
+            return build(true, leader);
+        }
+
         public Batch build() {
-            Batch batch = new Batch(kind, Arrays.copyOf(body, bytes), Arrays.copyOf(lineEnds, items));
+            return build(false, Routes.NO_NODE);
+        }
+
+        private Batch build(boolean isSorted, int leader) {
+            Batch batch = new Batch(kind, Arrays.copyOf(body, bytes), Arrays.copyOf(lineEnds, items), isSorted, leader);
             bytes = 0;
             items = 0;
             return batch;

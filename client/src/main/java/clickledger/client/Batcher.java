@@ -3,6 +3,7 @@ package clickledger.client;
 import clickledger.client.Outcome.Status;
 import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,18 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Gathers single items into batches, and hands each item its own outcome.
  *
  * <p>Batches overtake each other, and the first copy of a click wins. So the items of one click id are in one batch at
- * a time, and later ones wait for its outcome.
+ * a time, whichever node it is for, and later ones wait for its outcome.
  */
 final class Batcher {
     private static final Outcome HELD_BACK = new Outcome(
             Status.RETRY, "unavailable", "not sent, since an earlier item with this click id is unconfirmed");
 
     private final Nodes nodes;
-    private final Batch.Builder builder;
-    private final int batchItems;
-    private final long lingerMs;
+    private final SendBuffer buffer;
     private final boolean strictOrder;
     private final Function<Batch, CompletableFuture<BatchResult>> deliver;
+
+    // Guarded by this.
+    private final OpenBatches<Item> open;
 
     /** By click id, for as long as a batch has that id. */
     private final Map<String, Turn> turns = new HashMap<>();
@@ -39,136 +41,171 @@ final class Batcher {
     /** Only with a strict order. */
     private final Set<String> givenUp = new HashSet<>();
 
-    private List<Item> gathered = new ArrayList<>();
-    private long batchNumber;
+    private boolean timerIsSet;
 
-    private record Item(String clickId, CompletableFuture<Outcome> outcome) {}
+    private record Item(Turn turn, SendBuffer.Room room, CompletableFuture<Outcome> outcome) {}
 
     private record Waiting(Item item, byte[] json) {}
 
-    private record Turn(long batchNumber, Deque<Waiting> behind) {}
+    private static final class Turn {
+        final String clickId;
+        OpenBatches.@Nullable Open<Item> batch;
+        int itemsInBatch;
+        boolean unconfirmed;
+
+        /** Null if none wait, as for nearly every id. */
+        @Nullable
+        Deque<Waiting> behind;
+
+        Turn(String clickId) {
+            this.clickId = clickId;
+        }
+    }
 
     Batcher(
             Nodes nodes,
+            SendBuffer buffer,
             Batch.Kind kind,
             ClientOptions options,
             Function<Batch, CompletableFuture<BatchResult>> deliver) {
         this.nodes = nodes;
-        this.builder = new Batch.Builder(kind);
-        this.batchItems = options.batchItems;
-        this.lingerMs = options.linger.toMillis();
-        this.strictOrder = options.strictOrder;
+        this.buffer = buffer;
+        open = new OpenBatches<>(nodes::routes, kind, options.batchItems, options.linger.toNanos());
+        strictOrder = options.strictOrder;
         this.deliver = deliver;
     }
 
-    synchronized CompletableFuture<Outcome> add(String clickId, byte[] json) {
+    /** Blocks while the buffer is full. */
+    CompletableFuture<Outcome> add(String clickId, byte[] json) {
         if (json.length >= Batch.MAX_BYTES) {
             throw new IllegalArgumentException("an item must be shorter than 16 MiB");
         }
-        makeRoomFor(json);
-        if (givenUp.contains(clickId)) {
-            return CompletableFuture.completedFuture(HELD_BACK);
+        SendBuffer.Room room = buffer.reserve(json.length + 1);
+        Item item;
+        List<OpenBatches.Closed<Item>> closed;
+        synchronized (this) {
+            if (givenUp.contains(clickId)) {
+                buffer.release(room);
+                return CompletableFuture.completedFuture(HELD_BACK);
+            }
+            Turn turn = turns.computeIfAbsent(clickId, Turn::new);
+            item = new Item(turn, room, new CompletableFuture<>());
+            if (turn.behind == null && !gather(item, json)) {
+                turn.behind = new ArrayDeque<>(1);
+            }
+            if (turn.behind != null) {
+                turn.behind.add(new Waiting(item, json));
+            }
+            // A flush may have passed here since the room was taken.
+            closed = takeClosed(room.isAwaited());
         }
-        Item item = new Item(clickId, new CompletableFuture<>());
-        Turn turn = turns.computeIfAbsent(clickId, id -> new Turn(batchNumber, new ArrayDeque<>(0)));
-        turn.behind.add(new Waiting(item, json));
-        gather(turn);
+        send(closed);
         return item.outcome;
     }
 
-    private void makeRoomFor(byte[] json) {
-        if (!builder.hasRoomFor(json.length)) {
-            send();
+    void sendAll() {
+        List<OpenBatches.Closed<Item>> closed;
+        synchronized (this) {
+            closed = takeClosed(true);
         }
+        send(closed);
     }
 
-    /** Moves an id's items into the open batch, if it has that id's turn. */
-    private void gather(Turn turn) {
-        while (turn.batchNumber == batchNumber && !turn.behind.isEmpty()) {
-            if (!builder.hasRoomFor(turn.behind.getFirst().json.length)) {
-                send();
-                return;
+    /** Puts an item into an open batch, unless another batch has its id's turn. */
+    private boolean gather(Item item, byte[] json) {
+        Turn turn = item.turn;
+        if (turn.batch == null) {
+            turn.batch = open.add(json, 0, json.length, item, System::nanoTime);
+        } else if (!open.addTo(turn.batch, json, item)) {
+            return false;
+        }
+        turn.itemsInBatch++;
+        return true;
+    }
+
+    /** Also sees to it that those which stay open close in time. */
+    private List<OpenBatches.Closed<Item>> takeClosed(boolean all) {
+        if (all) {
+            open.closeAll();
+        }
+        long waitNs = timerIsSet ? Long.MAX_VALUE : open.untilLingeredNs(System.nanoTime());
+        if (waitNs != Long.MAX_VALUE) {
+            try {
+                nodes.schedule(this::sendLingered, Duration.ofNanos(waitNs));
+                timerIsSet = true;
+            } catch (RejectedExecutionException closed) {
+                open.closeAll();
             }
-            Waiting next = turn.behind.removeFirst();
-            builder.addJson(next.json, 0, next.json.length);
-            gathered.add(next.item);
-            if (gathered.size() == batchItems) {
-                send();
-            } else if (gathered.size() == 1) {
-                sendAfterLinger();
-            }
+        }
+        return open.takeClosed();
+    }
+
+    private void sendLingered() {
+        List<OpenBatches.Closed<Item>> closed;
+        synchronized (this) {
+            timerIsSet = false;
+            open.closeLingered(System.nanoTime());
+            closed = takeClosed(false);
+        }
+        send(closed);
+    }
+
+    private void send(List<OpenBatches.Closed<Item>> closed) {
+        for (OpenBatches.Closed<Item> each : closed) {
+            Callbacks.whenDone(deliver.apply(each.batch()), (result, failure) -> settle(each.tags(), result, failure));
         }
     }
 
-    private void sendAfterLinger() {
-        long number = batchNumber;
-        try {
-            nodes.schedule(() -> sendIfStillOpen(number), lingerMs);
-        } catch (RejectedExecutionException closed) {
-            send();
-        }
-    }
-
-    private synchronized void sendIfStillOpen(long number) {
-        if (number == batchNumber) {
-            send();
-        }
-    }
-
-    synchronized void send() {
-        if (gathered.isEmpty()) {
-            return;
-        }
-        List<Item> items = gathered;
-        gathered = new ArrayList<>();
-        long number = batchNumber++;
-        Callbacks.whenDone(deliver.apply(builder.build()), (result, failure) -> {
-            List<Item> heldBack = passTurns(number, items, result);
-            for (int i = 0; i < items.size(); i++) {
-                if (result == null) {
-                    items.get(i).outcome.completeExceptionally(failure);
-                } else {
-                    items.get(i).outcome.complete(result.outcomes().get(i));
-                }
-            }
-            heldBack.forEach(item -> item.outcome.complete(HELD_BACK));
-        });
-    }
-
-    /** Sends what waited for a batch that has ended. Returns those items that would overtake an unconfirmed one. */
-    private synchronized List<Item> passTurns(long number, List<Item> items, @Nullable BatchResult result) {
+    private void settle(List<Item> items, @Nullable BatchResult result, @Nullable Throwable failure) {
         List<Item> heldBack = new ArrayList<>();
-        boolean released = false;
-        Set<String> unconfirmed = new HashSet<>();
+        List<OpenBatches.Closed<Item>> closed = passTurns(items, result, heldBack);
+        List<SendBuffer.Room> rooms = new ArrayList<>(items.size());
         for (int i = 0; i < items.size(); i++) {
-            if (result == null || result.outcomes().get(i).status() == Status.RETRY) {
-                unconfirmed.add(items.get(i).clickId);
+            Item item = items.get(i);
+            if (result == null) {
+                item.outcome.completeExceptionally(failure);
+            } else {
+                item.outcome.complete(result.outcomes().get(i));
             }
+            rooms.add(item.room);
         }
-        for (Item item : items) {
-            String clickId = item.clickId;
-            Turn turn = turns.get(clickId);
-            if (turn == null || turn.batchNumber != number) {
+        for (Item item : heldBack) {
+            item.outcome.complete(HELD_BACK);
+            rooms.add(item.room);
+        }
+        // Only now, so that a flush never returns ahead of an outcome.
+        buffer.release(rooms);
+        send(closed);
+    }
+
+    /** Gathers what waited for a batch that has ended. Items that would overtake an unconfirmed one go to {@code heldBack}. */
+    private synchronized List<OpenBatches.Closed<Item>> passTurns(
+            List<Item> items, @Nullable BatchResult result, List<Item> heldBack) {
+        boolean awaited = false;
+        for (int i = 0; i < items.size(); i++) {
+            Turn turn = items.get(i).turn;
+            turn.unconfirmed |= result == null || result.outcomes().get(i).status() == Status.RETRY;
+            if (--turn.itemsInBatch > 0) {
                 continue;
             }
-            turns.remove(clickId);
-            if (unconfirmed.contains(clickId)) {
-                turn.behind.forEach(waiting -> heldBack.add(waiting.item));
-                if (strictOrder) {
-                    givenUp.add(clickId);
+            Deque<Waiting> behind = turn.behind;
+            if (behind != null && !turn.unconfirmed) {
+                awaited |= behind.getFirst().item.room.isAwaited();
+                turn.batch = null;
+                while (!behind.isEmpty() && gather(behind.getFirst().item, behind.getFirst().json)) {
+                    behind.removeFirst();
                 }
-            } else if (!turn.behind.isEmpty()) {
-                makeRoomFor(turn.behind.getFirst().json);
-                Turn next = new Turn(batchNumber, turn.behind);
-                turns.put(clickId, next);
-                gather(next);
-                released = true;
+                turn.behind = behind.isEmpty() ? null : behind;
+                continue;
+            }
+            turns.remove(turn.clickId);
+            if (behind != null) {
+                behind.forEach(waiting -> heldBack.add(waiting.item));
+            }
+            if (turn.unconfirmed && strictOrder) {
+                givenUp.add(turn.clickId);
             }
         }
-        if (released) {
-            // A flush may be waiting for them.
-            send();
-        }
-        return heldBack;
+        return takeClosed(awaited);
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A thread-safe client of one cluster. It spreads requests over the nodes, and repeats writes with the same ids until
+ * A thread-safe client of one cluster. It sends each item to the node that leads its id, avoids slow nodes, and repeats writes with the same ids until
  * they are confirmed.
  *
  * <p>Futures complete on the client's I/O threads. Code chained to them must not block, so it must not write either:
@@ -37,6 +37,9 @@ public final class ClickLedgerClient implements AutoCloseable {
     private final Set<Retried<?>> underWay = ConcurrentHashMap.newKeySet();
     private final Duration writeTimeout;
     private final Duration readTimeout;
+    private final boolean hedging;
+    private final int batchItems;
+    private final Duration linger;
     private final Batcher clicks;
     private final Batcher verdicts;
 
@@ -44,13 +47,20 @@ public final class ClickLedgerClient implements AutoCloseable {
         nodes = new Nodes(
                 options.urls,
                 new Connector(options.token, options.caFile),
-                new Nodes.Limits(
-                        options.ioThreads, options.minConnections, options.maxConnections, options.stallTimeout));
+                new Nodes.Settings(
+                        options.ioThreads,
+                        options.minConnections,
+                        options.maxConnections,
+                        options.stallTimeout,
+                        options.routing));
         buffer = new SendBuffer(options.bufferBytes);
         writeTimeout = options.writeTimeout;
         readTimeout = options.readTimeout;
-        clicks = new Batcher(nodes, Batch.Kind.CLICKS, options, this::deliver);
-        verdicts = new Batcher(nodes, Batch.Kind.VERDICTS, options, this::deliver);
+        hedging = options.hedging;
+        batchItems = options.batchItems;
+        linger = options.linger;
+        clicks = new Batcher(nodes, buffer, Batch.Kind.CLICKS, options, this::deliver);
+        verdicts = new Batcher(nodes, buffer, Batch.Kind.VERDICTS, options, this::deliver);
     }
 
     /** Starts to describe a client of the cluster with these nodes. */
@@ -64,32 +74,24 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     /** Queues a click for the next batch, behind any with its id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Click click) {
-        return submit(clicks, click.clickId(), ClientJson.encode(click));
+        return clicks.add(click.clickId(), ItemJson.of(click));
     }
 
     /** Queues a verdict for the next batch, behind any with its click id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Verdict verdict) {
-        return submit(verdicts, verdict.clickId(), ClientJson.encode(verdict));
-    }
-
-    private CompletableFuture<Outcome> submit(Batcher batcher, String clickId, byte[] json) {
-        SendBuffer.Room room = buffer.reserve(json.length + 1);
-        CompletableFuture<Outcome> outcome;
-        try {
-            outcome = releaseAfter(batcher.add(clickId, json), room);
-        } catch (IllegalArgumentException tooLarge) {
-            buffer.release(room);
-            throw tooLarge;
-        }
-        if (room.isAwaited()) {
-            // A flush has passed the batcher since the room was taken.
-            batcher.send();
-        }
-        return outcome;
+        return verdicts.add(verdict.clickId(), ItemJson.of(verdict));
     }
 
     /**
-     * Sends a batch now. Blocks while the buffer is full. The future fails with an {@link ApiException} only if the
+     * Batches as {@code submit} does, for one thread that writes its own JSON and wants no future for each item. That thread passes
+     * each closed batch to {@link #send}. Two batches may overtake each other.
+     */
+    public <T> OpenBatches<T> openBatches(Batch.Kind kind) {
+        return new OpenBatches<>(nodes::routes, kind, batchItems, linger.toNanos());
+    }
+
+    /**
+     * Sends a batch now, a large one as a request to each leader. Blocks while the buffer is full. The future fails with an {@link ApiException} only if the
      * request is refused for good, as it is with a wrong token.
      */
     public CompletableFuture<BatchResult> send(Batch batch) {
@@ -102,11 +104,15 @@ public final class ClickLedgerClient implements AutoCloseable {
             return CompletableFuture.completedFuture(new BatchResult(List.of(), 0));
         }
         SendBuffer.Room room = buffer.reserve(batch.body.length);
-        return releaseAfter(start(new Delivery(nodes, batch, writeTimeout, onTry)), room);
+        return releaseAfter(SplitBatch.deliver(batch, nodes.routes(), part -> deliver(part, onTry)), room);
     }
 
     private CompletableFuture<BatchResult> deliver(Batch batch) {
-        return start(new Delivery(nodes, batch, writeTimeout, tried -> {}));
+        return deliver(batch, tried -> {});
+    }
+
+    private CompletableFuture<BatchResult> deliver(Batch batch, Consumer<Try> onTry) {
+        return start(new Delivery(nodes, batch, writeTimeout, hedging, onTry));
     }
 
     private <T> CompletableFuture<T> start(Retried<T> request) {
@@ -123,7 +129,7 @@ public final class ClickLedgerClient implements AutoCloseable {
             if (failure == null) {
                 callers.complete(value);
             } else {
-                callers.completeExceptionally(failure);
+                callers.completeExceptionally(failure instanceof CompletionException ? failure.getCause() : failure);
             }
             buffer.release(room);
         });
@@ -133,8 +139,8 @@ public final class ClickLedgerClient implements AutoCloseable {
     /** Sends what is queued, and waits until each write that came before this call has its outcome. */
     public void flush() {
         long generation = buffer.endGeneration();
-        clicks.send();
-        verdicts.send();
+        clicks.sendAll();
+        verdicts.sendAll();
         buffer.awaitGeneration(generation);
     }
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a client that has not been opened yet. Start with {@link ClickLedgerClient#to}. */
 public final class ClientOptions {
+    public static final int DEFAULT_BATCH_ITEMS = 500;
+    public static final Duration DEFAULT_LINGER = Duration.ofMillis(5);
+
     /** Anything longer means "never", and would overflow as nanoseconds. */
     private static final Duration LONGEST_WAIT = Duration.ofDays(100 * 365);
 
@@ -20,8 +23,8 @@ public final class ClientOptions {
     @Nullable
     Path caFile;
 
-    int batchItems = 500;
-    Duration linger = Duration.ofMillis(5);
+    int batchItems = DEFAULT_BATCH_ITEMS;
+    Duration linger = DEFAULT_LINGER;
     int bufferBytes = 64 << 20;
     int minConnections = 0;
     int maxConnections = 256;
@@ -30,6 +33,8 @@ public final class ClientOptions {
     Duration writeTimeout = Duration.ofMinutes(10);
     Duration readTimeout = Duration.ofSeconds(15);
     boolean strictOrder;
+    boolean routing = true;
+    boolean hedging = true;
 
     ClientOptions(List<URI> urls) {
         require(!urls.isEmpty(), "give at least one node's URL");
@@ -101,6 +106,18 @@ public final class ClientOptions {
      */
     public ClientOptions strictOrder() {
         this.strictOrder = true;
+        return this;
+    }
+
+    /** Without it the client takes the given nodes in turn, as a plain HTTP sender does, and learns of no others. */
+    public ClientOptions routing(boolean on) {
+        this.routing = on;
+        return this;
+    }
+
+    /** Without it a late batch of clicks is awaited, and not also sent by another way. Fewer new clicks then come back as duplicates. */
+    public ClientOptions hedging(boolean on) {
+        this.hedging = on;
         return this;
     }
 

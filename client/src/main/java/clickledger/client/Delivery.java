@@ -2,10 +2,13 @@ package clickledger.client;
 
 import clickledger.client.Outcome.Status;
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.Cargo;
 import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.NotSentException;
+import clickledger.client.http.Race;
 import clickledger.client.http.Response;
+import clickledger.client.http.Way;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +45,11 @@ final class Delivery extends Retried<BatchResult> {
 
     private static final int QUICK_PARTS_TO_GROW = 4;
 
+    private static final Outcome HEDGED =
+            new Outcome(Status.DUPLICATE, "hedged", "the client sent it twice, so it may repeat only itself");
+
     private final Batch batch;
+    private final Cargo cargo;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
 
@@ -63,22 +71,30 @@ final class Delivery extends Retried<BatchResult> {
     private Duration answerTimeout = FIRST_ANSWER_TIMEOUT;
     private int requests;
     private long sentNs;
+    private Way way;
+    private @Nullable Race race;
 
-    Delivery(Nodes nodes, Batch batch, Duration timeout, Consumer<Try> onTry) {
+    Delivery(Nodes nodes, Batch batch, Duration timeout, boolean hedging, Consumer<Try> onTry) {
         super(nodes, timeout);
         this.batch = batch;
         this.onTry = onTry;
+        Cargo clicks = hedging ? Cargo.HEDGED_CLICKS : Cargo.CLICKS;
+        cargo = batch.kind == Batch.Kind.CLICKS ? clicks : Cargo.VERDICTS;
+        way = Way.to(batch.leader);
         this.outcomes = new Outcome[batch.size()];
         this.unconfirmed = new int[batch.size()];
         Arrays.setAll(unconfirmed, position -> position);
     }
 
     @Override
-    ApiRequest nextRequest() {
+    CompletableFuture<Response> nextTry(Duration patience) {
         requests++;
         sentNs = System.nanoTime();
         sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : nextPart();
-        return new ApiRequest("POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
+        ApiRequest request = new ApiRequest(
+                "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
+        race = nodes.sendBatch(request, way, cargo, patience);
+        return race.answer();
     }
 
     @Override
@@ -91,6 +107,10 @@ final class Delivery extends Retried<BatchResult> {
             if (!(failure instanceof NotSentException)) {
                 Arrays.stream(sent).forEach(inDoubt::set);
             }
+        }
+        CompletableFuture<Response> hedge = race == null ? null : race.hedge();
+        if (hedge != null) {
+            allowFor(hedge);
         }
         if (failure instanceof NoAnswerException) {
             // The link may be too slow for this batch, so it gets all the time that a node would give it.
@@ -108,8 +128,33 @@ final class Delivery extends Retried<BatchResult> {
         unconfirmed = Arrays.copyOf(unconfirmed, left);
         if (left == 0 || lastTry) {
             finish();
+        } else if (response != null && response.isOverloaded() && nodes.routes().areKnown()) {
+            // No other way has more room, and a gateway's window must not fill with one shard's items.
+            way = Way.to(batch.leaderOf(unconfirmed, nodes.routes()));
+        } else if (!isPartSettled) {
+            way = Way.NEXT_NODE;
         }
         return result.isDone();
+    }
+
+    /** Either copy may have come first. A rejection is certain only if both got it. */
+    private void allowFor(CompletableFuture<Response> hedge) {
+        requests++;
+        BitSet rejected = new BitSet();
+        if (hedge.isDone() && !hedge.isCompletedExceptionally()) {
+            for (JsonNode item : ClientJson.readOrMissing(hedge.join().body()).path("results")) {
+                rejected.set(
+                        item.required("index").asInt(),
+                        item.path("status").stringValue("").equals("rejected"));
+            }
+        }
+        for (int index = 0; index < sent.length; index++) {
+            if (outcomes[sent[index]].status() == Status.DUPLICATE) {
+                outcomes[sent[index]] = HEDGED;
+            } else if (!rejected.get(index)) {
+                inDoubt.set(sent[index]);
+            }
+        }
     }
 
     @Override

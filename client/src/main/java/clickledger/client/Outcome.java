@@ -9,7 +9,7 @@ public record Outcome(
 
     public enum Status {
         ACCEPTED,
-        /** Stored, and its id was known already, perhaps from this client's own retry. */
+        /** Stored, and its id was known already, perhaps from this client's own retry. With the code {@code hedged} that is likely. */
         DUPLICATE,
         /** A stored verdict whose click is not known yet. */
         PENDING,

@@ -1,6 +1,5 @@
 package clickledger.client;
 
-import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
@@ -25,7 +24,7 @@ abstract class Retried<T> {
         this.endNs = System.nanoTime() + timeout.plus(LAST_TRY).toNanos();
     }
 
-    abstract ApiRequest nextRequest();
+    abstract CompletableFuture<Response> nextTry(Duration patience);
 
     /** Takes a try's response or else its failure, and tells whether the result is complete. After the last, it is. */
     abstract boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry);
@@ -40,10 +39,11 @@ abstract class Retried<T> {
 
     final void send() {
         guarded(() -> Callbacks.whenDone(
-                nodes.send(nextRequest(), Duration.ofNanos(endNs - System.nanoTime())),
+                nextTry(Duration.ofNanos(endNs - System.nanoTime())),
                 (response, failure) -> guarded(() -> {
                     if (!settle(response, failure, backoff.expired())) {
-                        nodes.schedule(this::send, mayGoOnAtOnce() ? 0 : backoff.nextPauseMs(response));
+                        nodes.schedule(
+                                this::send, Duration.ofMillis(mayGoOnAtOnce() ? 0 : backoff.nextPauseMs(response)));
                     }
                 })));
     }

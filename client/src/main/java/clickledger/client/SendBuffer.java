@@ -2,6 +2,7 @@ package clickledger.client;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
@@ -63,9 +64,15 @@ final class SendBuffer {
         return new Room(generations.getLast(), bytes);
     }
 
-    synchronized void release(Room room) {
-        usedBytes -= room.bytes;
-        room.generation.writes--;
+    void release(Room room) {
+        release(List.of(room));
+    }
+
+    synchronized void release(List<Room> rooms) {
+        for (Room room : rooms) {
+            usedBytes -= room.bytes;
+            room.generation.writes--;
+        }
         dropConfirmedGenerations();
         notifyAll();
     }

@@ -8,6 +8,7 @@ import clickledger.client.http.ApiRequest;
 import clickledger.client.http.BaseUrl;
 import clickledger.client.http.Connector;
 import clickledger.client.http.Nodes;
+import clickledger.client.http.Way;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
@@ -135,9 +136,9 @@ class HttpsTest {
                 Nodes nodes = new Nodes(
                         List.of(BaseUrl.of(URI.create("https://127.0.0.1:" + silent.getLocalPort()))),
                         new Connector(null, caFile),
-                        new Nodes.Limits(1, 0, 200, Duration.ofMinutes(1)))) {
+                        new Nodes.Settings(1, 0, 200, Duration.ofMinutes(1), true))) {
             for (int i = 0; i < 100; i++) {
-                nodes.send(request, request.timeout());
+                nodes.send(request, Way.GIVEN_NODE, request.timeout());
             }
             try (var _ = silent.accept();
                     var _ = silent.accept()) {

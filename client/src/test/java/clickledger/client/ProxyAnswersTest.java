@@ -82,7 +82,7 @@ class ProxyAnswersTest {
                 ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
             Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
             for (String id : ids) {
-                byte[] json = ClientJson.encode(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
+                byte[] json = ItemJson.of(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
                 batch.addJson(json, 0, json.length);
             }
 
@@ -124,7 +124,7 @@ class ProxyAnswersTest {
     private static Batch clicks(int count) {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         for (int id = 0; id < count; id++) {
-            byte[] json = ClientJson.encode(new Click("c" + id, 17, 4211, CLICK.eventTime(), 1, null));
+            byte[] json = ItemJson.of(new Click("c" + id, 17, 4211, CLICK.eventTime(), 1, null));
             batch.addJson(json, 0, json.length);
         }
         return batch.build();
@@ -145,7 +145,7 @@ class ProxyAnswersTest {
                 ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
             Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
             for (String id : List.of("late", "later", "late", "a", "b")) {
-                byte[] json = ClientJson.encode(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
+                byte[] json = ItemJson.of(new Click(id, 17, 4211, CLICK.eventTime(), 1, null));
                 batch.addJson(json, 0, json.length);
             }
 

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** A scripted node on a free port of the loopback address. It passes health checks, and records the other requests. */
+/** A scripted node on a free port of the loopback address. It passes health checks, knows no routes, and records the other requests. */
 final class StubNode implements AutoCloseable {
     static final Answer ALL_ACCEPTED = new Answer(200, "{\"accepted\":ITEMS,\"results\":[]}");
 
@@ -30,6 +30,7 @@ final class StubNode implements AutoCloseable {
 
     final List<Received> received = new CopyOnWriteArrayList<>();
     volatile Supplier<Answer> health = () -> new Answer(200, "{}");
+    volatile Supplier<Answer> routes = () -> new Answer(404, "{}");
     private final HttpServer server;
 
     StubNode(Function<Received, Answer> script) throws IOException {
@@ -40,6 +41,7 @@ final class StubNode implements AutoCloseable {
         server = HttpServer.create(address, 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/health/ready", exchange -> reply(exchange, health.get()));
+        server.createContext("/v1/routes", exchange -> reply(exchange, routes.get()));
         server.createContext("/", exchange -> {
             Received request = new Received(
                     exchange.getRequestURI().toString(),

@@ -27,6 +27,19 @@ class BenchTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void theRoutingClientLosesNothingWhileALeaderIsPaused(@TempDir Path directory) throws IOException {
+        Command bench = clickledger(
+                        "bench --json --routing --fault pause --fault-at 3s --fault-for 3s --warm-up 1s --duration 10s"
+                                + " --scale 0.0002 --rate 5000 --request-size 8 --reads 20 --set memory.heap=512m --port",
+                        Ports.free(),
+                        "--tmp",
+                        directory)
+                .succeeded();
+
+        assertThat(bench.lastLineAsJson().get("exact").asBoolean()).isTrue();
+    }
+
     /** Most of its time is the wait for a whole minute, the only moment at which a billing day can end. */
     @Test
     void aDayEndsAndIsSealedDuringTheLoad(@TempDir Path directory) throws IOException {

@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
 /** The generator's options, and a run with them. A command sets its own defaults before they are parsed. */
 final class LoadOptions {
     private static final double PEAK_AT_FULL_SCALE = 250_000;
+    private static final int PLAIN_REQUEST_SIZE = 100;
     private static final int USUAL_MAX_CONNECTIONS = 3_072;
     private static final double SECONDS_UNDER_WAY = 0.3;
     private static final int READ_CONNECTIONS = 512;
@@ -118,8 +119,18 @@ final class LoadOptions {
             description = "The ids of ads and advertisers: dense (the default), or random over 63 bits.")
     Numbering numbering = Numbering.DENSE;
 
-    @Option(names = "--request-size", paramLabel = "N", description = "Attempts in a request (100).")
-    int requestSize = 100;
+    @Option(
+            names = "--request-size",
+            paramLabel = "N",
+            description = "Attempts in a request (100; with --routing, at most 500).")
+    @Nullable
+    Integer requestSize;
+
+    @Option(
+            names = "--routing",
+            description =
+                    "Send and read as the Java client does: to each id's leader, past slow nodes. Each click is timed by itself.")
+    boolean routing;
 
     @Option(names = "--mixed-sizes", description = "Requests hold from one attempt up, and --request-size on average.")
     boolean mixedSizes;
@@ -198,8 +209,7 @@ final class LoadOptions {
                 return new LoadRun(writer, plan, listener).sendOnly();
             }
         }
-        try (ClickLedgerClient reader =
-                cluster.client().connections(0, READ_CONNECTIONS).open()) {
+        try (ClickLedgerClient reader = reader(cluster)) {
             Target target = new Target(reader);
             LoadPlan plan = plan(target.manualClock(), target::clickShards);
             try (ClickLedgerClient writer =
@@ -211,8 +221,7 @@ final class LoadOptions {
 
     /** As on the real clock, against a cluster whose manual clock stands still. */
     LoadReport runInRealTime(ClusterOptions cluster, Progress.Listener listener) throws IOException {
-        try (ClickLedgerClient reader =
-                        cluster.client().connections(0, READ_CONNECTIONS).open();
+        try (ClickLedgerClient reader = reader(cluster);
                 ClickLedgerClient writer = writer(cluster, false).open()) {
             Target target = new Target(reader);
             return new LoadRun(writer, plan(false, target::clickShards), listener).inRealTime(target);
@@ -246,12 +255,24 @@ final class LoadOptions {
                 chosen.voidDelaysMs(length),
                 new LoadPlan.Sending(
                         new TrafficFormat(ids, times, sources),
-                        new RequestShape(requestSize, mixedSizes, uneven),
+                        new RequestShape(requestSize(), mixedSizes, uneven),
+                        routing,
                         senders(manualClock),
                         part - 1,
                         parts),
                 reads,
                 checkedAdvertisers);
+    }
+
+    private int requestSize() {
+        return requestSize != null ? requestSize : routing ? ClientOptions.DEFAULT_BATCH_ITEMS : PLAIN_REQUEST_SIZE;
+    }
+
+    private ClickLedgerClient reader(ClusterOptions cluster) throws IOException {
+        return cluster.client()
+                .routing(routing)
+                .connections(0, READ_CONNECTIONS)
+                .open();
     }
 
     private ClientOptions writer(ClusterOptions cluster, boolean manualClock) throws IOException {
@@ -263,8 +284,10 @@ final class LoadOptions {
         }
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
         int widestBytes = Math.clamp(cluster.urls().size() * 3L, 16, 256) << 20;
-        int bufferBytes = manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : bufferMib << 20;
+        int bufferBytes = manualClock ? Math.clamp(200L * 200 * requestSize(), 1 << 20, widestBytes) : bufferMib << 20;
         return cluster.client()
+                .routing(routing)
+                .batching(requestSize(), ClientOptions.DEFAULT_LINGER)
                 .ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)
                 .bufferBytes(bufferBytes)
@@ -273,7 +296,7 @@ final class LoadOptions {
 
     /** A connection carries one request at a time, so too few would cap the rate whenever answers are slow. */
     private int usualMaxConnections(long possible) {
-        long wanted = Math.round(peak() / parts / requestSize * SECONDS_UNDER_WAY);
+        long wanted = Math.round(peak() / parts / requestSize() * SECONDS_UNDER_WAY);
         return (int) Math.max(USUAL_MAX_CONNECTIONS, Math.min(wanted, possible));
     }
 
@@ -292,7 +315,7 @@ final class LoadOptions {
             return threads;
         }
         double wanted =
-                manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize));
+                manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize()));
         return Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, most));
     }
 }

@@ -27,6 +27,14 @@ final class LoadSender {
     private final Meter meter;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
+    /** One thread's way of sending its attempts. */
+    interface Attempts {
+        void send(RequestShape.Request request, LongUnaryOperator attemptDueNs);
+
+        /** Sends any that are left. */
+        default void end() {}
+    }
+
     LoadSender(ClickLedgerClient client, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
         this.client = client;
         this.traffic = traffic;
@@ -47,29 +55,45 @@ final class LoadSender {
         AtomicLong next = new AtomicLong(from + block * sending.part());
         for (int thread = 0; thread < sending.threads(); thread++) {
             crew.start("clicks-" + thread, () -> {
-                TrafficWriter writer = new TrafficWriter(traffic, sending.format());
-                Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+                Attempts attempts = sending.routing() ? routed() : plain();
                 while (goOn.getAsBoolean() && !failed()) {
                     long first = next.getAndAdd(stride);
                     if (first >= to) {
-                        return;
+                        break;
                     }
                     for (RequestShape.Request request : sending.shape().cut(first, Math.min(to, first + block))) {
-                        for (long index = request.first(); index < request.end(); index++) {
-                            writer.addAttempt(index, batch);
-                        }
-                        sendAttempts(batch.build(), request.end() - 1, request.dueNs(dueNs));
+                        attempts.send(request, dueNs);
                     }
                 }
+                attempts.end();
             });
         }
         return () -> Math.min(to, next.get());
     }
 
-    private void sendAttempts(Batch batch, long lastIndex, long dueNs) {
-        String phase = traffic.schedule().stretchOf(lastIndex).phase();
-        Pace.sleepUntilTick(dueNs);
-        send(batch, meter::tried, result -> meter.attemptsConfirmed(phase, dueNs, result));
+    private Attempts plain() {
+        TrafficWriter writer = new TrafficWriter(traffic, sending.format());
+        Batch.Builder builder = new Batch.Builder(Batch.Kind.CLICKS);
+        TrafficWriter.Lines lines = builder::addJson;
+        return (request, attemptDueNs) -> {
+            for (long index = request.first(); index < request.end(); index++) {
+                writer.addAttempt(index, lines);
+            }
+            Batch batch = builder.build();
+            String phase = traffic.schedule().stretchOf(request.end() - 1).phase();
+            long dueNs = request.dueNs(attemptDueNs);
+            Pace.sleepUntilTick(dueNs);
+            send(batch, meter::tried, result -> meter.requestConfirmed(new Meter.Due(phase, dueNs), result));
+        };
+    }
+
+    private Attempts routed() {
+        return new RoutedAttempts(
+                client.openBatches(Batch.Kind.CLICKS),
+                new TrafficWriter(traffic, sending.format()),
+                traffic.schedule(),
+                sending.shape(),
+                closed -> send(closed.batch(), meter::tried, result -> meter.attemptsConfirmed(closed.tags(), result)));
     }
 
     /** Sends now the verdicts that are due from one offset to another. */
@@ -85,7 +109,7 @@ final class LoadSender {
         };
         traffic.fraud().forEachDue(fromMs, toMs, (index, fraud, retraction) -> {
             if (!failed()) {
-                writer.addVerdict(index, fraud, retraction, batch);
+                writer.addVerdict(index, fraud, retraction, batch::addJson);
             }
             if (batch.size() == sending.shape().size()) {
                 flush.run();

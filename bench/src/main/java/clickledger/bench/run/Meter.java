@@ -35,6 +35,9 @@ final class Meter {
     private long verdicts;
     private long watermarkLagMs;
 
+    /** When something was to be sent, on {@link System#nanoTime}. */
+    record Due(String phase, long ns) {}
+
     private static final class Phase {
         final Map<Timing, Histogram> micros = new EnumMap<>(Timing.class);
         long startNs;
@@ -65,12 +68,37 @@ final class Meter {
         current = next;
     }
 
-    synchronized void attemptsConfirmed(String phaseName, long dueNs, BatchResult result) {
+    /** Timed once, whatever its size. */
+    synchronized void requestConfirmed(Due due, BatchResult result) {
         long nowNs = System.nanoTime();
-        Phase phase = phase(phaseName);
-        time(phaseName, Timing.CONFIRMATION, nowNs - dueNs);
-        recentConfirmations.recordValue(Math.max(0, nowNs - dueNs) / 1000);
-        phase.longestGapNs = Math.max(phase.longestGapNs, silences.confirmed(dueNs, nowNs));
+        timeConfirmations(due, nowNs, 1);
+        count(due, nowNs, result);
+    }
+
+    /** Each attempt is timed from its own moment. */
+    synchronized void attemptsConfirmed(List<Due> dues, BatchResult result) {
+        long nowNs = System.nanoTime();
+        Due earliest = dues.getFirst();
+        for (int first = 0, end = 0; first < dues.size(); first = end) {
+            Due due = dues.get(first);
+            while (end < dues.size() && dues.get(end).ns == due.ns) {
+                end++;
+            }
+            timeConfirmations(due, nowNs, end - first);
+            earliest = due.ns - earliest.ns < 0 ? due : earliest;
+        }
+        count(earliest, nowNs, result);
+    }
+
+    private void timeConfirmations(Due due, long nowNs, int count) {
+        long micros = Math.max(0, nowNs - due.ns) / 1000;
+        phase(due.phase).of(Timing.CONFIRMATION).recordValueWithCount(micros, count);
+        recentConfirmations.recordValueWithCount(micros, count);
+    }
+
+    private void count(Due due, long nowNs, BatchResult result) {
+        Phase phase = phase(due.phase);
+        phase.longestGapNs = Math.max(phase.longestGapNs, silences.confirmed(due.ns, nowNs));
         phase.resentRequests += result.requests() - 1;
         confirmed += result.outcomes().size();
         duplicates += result.count(Outcome.Status.DUPLICATE);

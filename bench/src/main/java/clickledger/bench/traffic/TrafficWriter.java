@@ -2,9 +2,7 @@ package clickledger.bench.traffic;
 
 import static clickledger.bench.traffic.TrafficLine.ascii;
 
-import clickledger.client.Batch;
-
-/** Writes attempts and verdicts as JSON, into batches. Each thread needs its own. */
+/** Writes attempts and verdicts as JSON. Each thread needs its own. */
 public final class TrafficWriter {
     private static final byte[] CLICK_ID = ascii("{\"click_id\":\"");
     private static final byte[] ADVERTISER_ID = ascii("\",\"advertiser_id\":");
@@ -32,6 +30,11 @@ public final class TrafficWriter {
     private final Dice source;
     private final TrafficLine line = new TrafficLine();
 
+    /** Takes an item's JSON, whose bytes are then used again. */
+    public interface Lines {
+        void add(byte[] json, int offset, int length);
+    }
+
     public TrafficWriter(Traffic traffic, TrafficFormat format) {
         this.traffic = traffic;
         this.format = format;
@@ -41,7 +44,7 @@ public final class TrafficWriter {
         source = new Dice(traffic.seed(), "source");
     }
 
-    public void addAttempt(long index, Batch.Builder batch) {
+    public void addAttempt(long index, Lines lines) {
         Traffic.Click click = traffic.attempt(index);
         beginWithId(click.index());
         int advertiser = traffic.population().ownerOf(click.ad());
@@ -50,7 +53,7 @@ public final class TrafficWriter {
         eventTime(click.eventTimeMs());
         line.text(COST).number(click.costMicros());
         source(click.index());
-        end(batch);
+        end(lines);
     }
 
     private void source(long clickIndex) {
@@ -66,18 +69,18 @@ public final class TrafficWriter {
         line.text('"');
     }
 
-    public void addVerdict(long clickIndex, Fraud.Case fraud, boolean retraction, Batch.Builder batch) {
+    public void addVerdict(long clickIndex, Fraud.Case fraud, boolean retraction, Lines lines) {
         beginWithId(clickIndex);
         line.text(VERDICT_ID).number(clickIndex).text(retraction ? RETRACT : VOID);
         if (!retraction && fraud.delayMs() >= VOID_NEEDS_EVENT_TIME_MS) {
             eventTime(traffic.click(clickIndex).eventTimeMs());
         }
-        end(batch);
+        end(lines);
     }
 
-    private void end(Batch.Builder batch) {
+    private void end(Lines lines) {
         line.text('}');
-        batch.addJson(line.bytes, 0, line.length);
+        lines.add(line.bytes, 0, line.length);
     }
 
     private void eventTime(long epochMs) {

@@ -100,7 +100,7 @@ class TrafficTest {
     void theSameSeedGivesTheSameBytesInEveryRelease() {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         new TrafficWriter(traffic(1, Scenario.STEADY, 5, DAY, Mix.LANTERNFIELD), TrafficFormat.DEFAULT)
-                .addAttempt(1000, batch);
+                .addAttempt(1000, batch::addJson);
         assertThat(batch.build().toString().strip()).isEqualTo("""
                 {"click_id":"f2624d5f-efca-425e-8b06-7e9f178cdab8","advertiser_id":38806,"ad_id":158806,\
                 "event_time":1799107399417,"cost_micros":484448,"source":"pub-416"}""");
@@ -160,7 +160,7 @@ class TrafficTest {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         Set<String> sources = new HashSet<>();
         for (int index = 0; index < 5_000; index++) {
-            writer.addAttempt(index, batch);
+            writer.addAttempt(index, batch::addJson);
             sources.add(JSON.readTree(batch.build().toString()).get("source").asString());
         }
         assertThat(sources).hasSizeGreaterThan(4_500).allMatch(source -> source.length() == 64);
@@ -227,7 +227,7 @@ class TrafficTest {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         List<Attempt> attempts = new ArrayList<>();
         for (long index = 0; index < traffic.schedule().attempts(); index++) {
-            writer.addAttempt(index, batch);
+            writer.addAttempt(index, batch::addJson);
             JsonNode json = JSON.readTree(batch.build().toString());
             JsonNode time = json.get("event_time");
             attempts.add(new Attempt(
@@ -276,7 +276,7 @@ class TrafficTest {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.VERDICTS);
         List<JsonNode> verdicts = new ArrayList<>();
         traffic.fraud().forEachDue(fromMs, toMs, (index, fraud, retraction) -> {
-            writer.addVerdict(index, fraud, retraction, batch);
+            writer.addVerdict(index, fraud, retraction, batch::addJson);
             verdicts.add(JSON.readTree(batch.build().toString()));
         });
         return verdicts;

@@ -119,8 +119,9 @@ final class Upload<T> {
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
     void run(List<Path> files, ClusterOptions cluster) throws IOException {
-        try (ClickLedgerClient client =
-                options.isDryRun() ? null : cluster.client().strictOrder().open()) {
+        try (ClickLedgerClient client = options.isDryRun()
+                ? null
+                : cluster.client().strictOrder().hedging(false).open()) {
             if (client != null) {
                 kind.start(client, output);
             }

@@ -37,6 +37,13 @@ public record BaseUrl(boolean secure, String authority, String host, int port, S
                 secure, authority, parts.group(1), port, url.getRawPath().replaceFirst("/+$", ""));
     }
 
+    boolean isSamePlaceAs(BaseUrl other) {
+        return secure == other.secure
+                && host.equalsIgnoreCase(other.host)
+                && port == other.port
+                && path.equals(other.path);
+    }
+
     @Override
     public String toString() {
         return (secure ? "https://" : "http://") + authority + path;

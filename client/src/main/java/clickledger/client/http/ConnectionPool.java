@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,27 +30,33 @@ final class ConnectionPool {
     /** A TLS handshake costs a node as much as dozens of requests, so a slow moment must not bring thousands of them. */
     private static final int MAX_OPENING = 2;
 
+    private static final long PARTING_NS = 1_000_000_000;
+
     private final BaseUrl url;
     private final Addresses addresses;
     private final EventLoop loop;
     private final Connector connector;
-    private final int min;
-    private final int max;
+    private final Size size;
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
     private int opening;
     private volatile long heardNs = System.nanoTime();
+    private volatile long partingUntilNs = heardNs;
+
+    /** The least and the most connections, which follow the number of nodes. */
+    record Size(IntSupplier min, IntSupplier max) {
+        static final Size UP_TO_ONE = new Size(() -> 0, () -> 1);
+    }
 
     private record Exchange(ApiRequest request, CompletableFuture<Response> answer) {}
 
-    ConnectionPool(BaseUrl url, Addresses addresses, EventLoop loop, Connector connector, int min, int max) {
+    ConnectionPool(BaseUrl url, Addresses addresses, EventLoop loop, Connector connector, Size size) {
         this.url = url;
         this.addresses = addresses;
         this.loop = loop;
         this.connector = connector;
-        this.min = min;
-        this.max = max;
+        this.size = size;
     }
 
     /** Completes {@code answer} with the response or an {@link IOException}. Callable from any thread. */
@@ -63,6 +70,11 @@ final class ConnectionPool {
     /** When any bytes last came, also those of an answer that is not whole yet. */
     long heardNs() {
         return heardNs;
+    }
+
+    /** Whether the node has just ended a connection with its answer, as it does while it stops. */
+    boolean isParting(long nowNs) {
+        return nowNs - partingUntilNs < 0;
     }
 
     /** Fails the requests that can be sent elsewhere. Callable from any thread. */
@@ -91,6 +103,8 @@ final class ConnectionPool {
     }
 
     private void dispatch() {
+        int min = size.min.getAsInt();
+        int max = size.max.getAsInt();
         while (!loop.isShuttingDown() && !waiting.isEmpty() && (!idle.isEmpty() || mayOpen(max))) {
             if (waiting.getFirst().answer.isDone()) {
                 waiting.remove();
@@ -213,6 +227,9 @@ final class ConnectionPool {
                     Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
             Response response = new Response(message.status().code(), mediaType, retryAfterMs, body);
             Exchange finished = release();
+            if (!HttpUtil.isKeepAlive(message)) {
+                partingUntilNs = System.nanoTime() + PARTING_NS;
+            }
             // The node at another of the name's addresses may be able to serve.
             if (HttpUtil.isKeepAlive(message) && !(response.isUnavailable() && turnToAnotherAddress())) {
                 idle.add(this);

@@ -33,6 +33,7 @@ public final class Connector {
     private static final int MAX_RESPONSE_BYTES = 512 << 20;
 
     private final @Nullable String authorization;
+    private final boolean hasOwnCa;
     private @Nullable Tls tls;
 
     /** A connection that can carry a request, once it has a handler for the answers. */
@@ -51,9 +52,18 @@ public final class Connector {
 
     public Connector(@Nullable String token, @Nullable Path caFile) {
         this.authorization = token == null ? null : "Bearer " + token;
-        if (caFile != null) {
+        hasOwnCa = caFile != null;
+        if (hasOwnCa) {
             tls = new Tls(caFile);
         }
+    }
+
+    /**
+     * Whether a URL that the user never named must show a certificate of the user's own CA before it is sent anything. A public
+     * authority vouches for whoever has a name now, and plain HTTP for nobody.
+     */
+    boolean provesToBeOurs(BaseUrl url) {
+        return hasOwnCa && url.secure();
     }
 
     /**

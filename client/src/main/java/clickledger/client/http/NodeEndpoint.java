@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +17,30 @@ import org.jspecify.annotations.Nullable;
 final class NodeEndpoint {
     private static final long SILENCE_NS = 100_000_000;
     private static final long LONGEST_CHECK_NS = 5_000_000_000L;
+    private static final long LONGEST_CHECK_INTERVAL_NS = 1_000_000_000;
 
+    final BaseUrl url;
     private final Addresses addresses;
     private final List<ConnectionPool> pools;
     private final ConnectionPool checks;
     private final Duration stallTimeout;
+    private final NodeWindow ownClicks;
+    private final NodeWindow forwardedClicks;
+    private final NodeWindow verdicts;
+    private final Lateness lateness = new Lateness();
+    private final AtomicInteger turns = new AtomicInteger();
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile long waitingSinceNs = System.nanoTime();
-    private volatile boolean healthy = true;
+    private volatile boolean healthy;
+    private volatile boolean advised = true;
+
+    /** When the latest batch that it has confirmed was sent. Guarded by the {@link Hedges}. */
+    private long confirmedSentNs = System.nanoTime();
 
     // These belong to the thread that watches, which is also that of the checks.
     private boolean checking;
+    private long healthyAtNs = System.nanoTime();
+    private long checkedNs = healthyAtNs;
     private Duration checkTimeout;
     private @Nullable Check passed;
     private @Nullable Check missed;
@@ -42,16 +56,73 @@ final class NodeEndpoint {
         }
     }
 
-    NodeEndpoint(Addresses addresses, List<ConnectionPool> pools, ConnectionPool checks, Duration stallTimeout) {
+    NodeEndpoint(
+            BaseUrl url,
+            Addresses addresses,
+            List<ConnectionPool> pools,
+            ConnectionPool checks,
+            Duration stallTimeout,
+            ObjLongConsumer<Runnable> scheduleInMs,
+            boolean healthy) {
+        this.url = url;
+        this.healthy = healthy;
         this.addresses = addresses;
         this.pools = pools;
         this.checks = checks;
         this.stallTimeout = stallTimeout;
         checkTimeout = stallTimeout;
+        ownClicks = new NodeWindow(Response::isOverloaded, scheduleInMs);
+        // One full shard must not hold up a gateway, nor one long search all verdicts.
+        forwardedClicks = new NodeWindow(Response::isRefusedWhole, scheduleInMs);
+        verdicts = new NodeWindow(Response::isRefusedWhole, scheduleInMs);
     }
 
     boolean healthy() {
         return healthy;
+    }
+
+    /** Whether neither the routes nor the client's own experience speak against it. */
+    boolean isGood() {
+        long nowNs = System.nanoTime();
+        for (ConnectionPool pool : pools) {
+            if (pool.isParting(nowNs)) {
+                return false;
+            }
+        }
+        return healthy && advised && !lateness.isSlow() && !seemsGone(SILENCE_NS);
+    }
+
+    void advise(boolean toUse) {
+        advised = toUse;
+    }
+
+    boolean wasLate() {
+        return lateness.isSuspect();
+    }
+
+    NodeWindow windowFor(Cargo cargo, Way way) {
+        if (cargo == Cargo.VERDICTS) {
+            return verdicts;
+        }
+        return way.kind() == Way.Kind.LEADER ? ownClicks : forwardedClicks;
+    }
+
+    int batchesAsGateway() {
+        return forwardedClicks.requests() + verdicts.requests();
+    }
+
+    void confirmed(long sentNs) {
+        confirmedSentNs += Math.max(0, sentNs - confirmedSentNs);
+    }
+
+    boolean hasConfirmedOneSentAfter(long sentNs) {
+        return confirmedSentNs - sentNs > 0;
+    }
+
+    /** For a node that has left the cluster. */
+    void disconnect() {
+        pools.forEach(ConnectionPool::abandon);
+        checks.abandon();
     }
 
     boolean hasSeveralAddresses() {
@@ -59,16 +130,16 @@ final class NodeEndpoint {
     }
 
     /** A request that has not left when {@code answer} completes never does. */
-    void send(ApiRequest request, int turn, CompletableFuture<Response> answer) {
+    void send(ApiRequest request, CompletableFuture<Response> answer) {
         if (!request.repeatable() || request.idempotencyKey() != null) {
-            sendOnceAlive(request, turn, answer);
+            sendOnceAlive(request, answer);
         } else {
-            carry(request, turn, answer);
+            carry(request, answer);
         }
     }
 
     /** A request can't be taken back from a paused node, which would act on it much later. So a check goes ahead. */
-    private void sendOnceAlive(ApiRequest request, int turn, CompletableFuture<Response> answer) {
+    private void sendOnceAlive(ApiRequest request, CompletableFuture<Response> answer) {
         CompletableFuture<Response> alive = new CompletableFuture<>();
         Callbacks.whenDone(alive, (response, failure) -> {
             if (response == null) {
@@ -80,13 +151,13 @@ final class NodeEndpoint {
                 answer.completeExceptionally(
                         new NotSentException("a proxy can't reach its node (HTTP " + response.status() + ")", null));
             } else {
-                carry(request, turn, answer);
+                carry(request, answer);
             }
         });
-        carry(healthCheck(request.timeout()), turn, alive);
+        carry(healthCheck(request.timeout()), alive);
     }
 
-    private void carry(ApiRequest request, int turn, CompletableFuture<Response> answer) {
+    private void carry(ApiRequest request, CompletableFuture<Response> answer) {
         if (unanswered.getAndIncrement() == 0) {
             waitingSinceNs = System.nanoTime();
         }
@@ -96,11 +167,17 @@ final class NodeEndpoint {
                 healthy = false;
             }
         });
-        pools.get(turn % pools.size()).send(request, answer);
+        pools.get(Math.floorMod(turns.getAndIncrement(), pools.size())).send(request, answer);
     }
 
     boolean isSilent() {
         return unanswered.get() > 0 && System.nanoTime() - silentSinceNs() > SILENCE_NS;
+    }
+
+    /** Whether it owes answers, and has sent nothing for this long, not even to a check. */
+    boolean seemsGone(long forNs) {
+        long nowNs = System.nanoTime();
+        return unanswered.get() > 0 && nowNs - silentSinceNs() > forNs && nowNs - checks.heardNs() > forNs;
     }
 
     boolean wasHeardWithin(Duration time) {
@@ -125,8 +202,12 @@ final class NodeEndpoint {
             missed = null;
             pools.forEach(ConnectionPool::abandon);
         }
-        if (!checking && (anyIsSilent || !healthy)) {
-            check();
+        long nowNs = System.nanoTime();
+        healthyAtNs = healthy ? nowNs : healthyAtNs;
+        // The longer it has been away, the less often it is asked. Each time may cost it a handshake.
+        boolean isDue = nowNs - checkedNs >= Math.min((nowNs - healthyAtNs) / 8, LONGEST_CHECK_INTERVAL_NS);
+        if (anyIsSilent || (!healthy && isDue)) {
+            check(all);
         }
     }
 
@@ -138,12 +219,20 @@ final class NodeEndpoint {
         return silentSinceNs() - miss.askedNs < 0 && (passed == null || passed.endedNs - miss.askedNs < 0);
     }
 
-    private void check() {
+    /** Called from the thread that watches. */
+    void check(List<NodeEndpoint> all) {
+        if (checking) {
+            return;
+        }
         checking = true;
         long askedNs = System.nanoTime();
+        checkedNs = askedNs;
         CompletableFuture<Response> answer = new CompletableFuture<>();
         Callbacks.whenDone(answer, (response, failure) -> {
             Check check = new Check(askedNs, System.nanoTime());
+            if (response != null || failure instanceof NoAnswerException) {
+                lateness.checked(check.tookNs(), usualCheckNs(all));
+            }
             if (response != null) {
                 healthy = !response.isUnavailable();
                 passed = check;
@@ -158,6 +247,11 @@ final class NodeEndpoint {
             checking = false;
         });
         checks.send(healthCheck(checkTimeout), answer);
+    }
+
+    /** The median, so that a slow link or a busy cluster makes no node seem slow. */
+    private static long usualCheckNs(List<NodeEndpoint> all) {
+        return all.stream().mapToLong(node -> node.lateness.lastNs()).sorted().toArray()[(all.size() - 1) / 2];
     }
 
     private static ApiRequest healthCheck(Duration timeout) {

@@ -1,6 +1,7 @@
 package clickledger.client.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -10,52 +11,86 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
-/** Sends each request to the next healthy node. Repeating a failed request is up to the caller. */
+/** Sends each request to the node that {@link Steering} chooses. Repeating a failed request is up to the caller. */
 public final class Nodes implements AutoCloseable {
     private static final long WATCH_INTERVAL_MS = 50;
 
+    /** Checks that look for a slow node are no more frequent than this, nor than one for so many requests. */
+    private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    private static final int REQUESTS_PER_PROBE = 10;
+
+    private final Connector connector;
+    private final Settings settings;
     private final EventLoopGroup loops;
-    private final List<NodeEndpoint> nodes;
-    private final SendWindow window = new SendWindow(System::nanoTime);
-    private final AtomicInteger turns =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private final List<EventLoop> eachLoop;
+    private final Steering steering;
+    private final RouteWatch routeWatch;
+    private final Hedges hedges;
+    private final SendWindow link = new SendWindow(System::nanoTime);
+    private final LongAdder steerableRequests = new LongAdder();
+
+    // These belong to the thread that watches.
+    private long probedNs = System.nanoTime();
+    private long requestsWhenProbed;
+    private int probes;
 
     /** Connections are counted over all nodes. */
-    public record Limits(int threads, int minConnections, int maxConnections, Duration stallTimeout) {}
+    public record Settings(
+            int threads, int minConnections, int maxConnections, Duration stallTimeout, boolean routing) {}
 
-    public Nodes(List<BaseUrl> urls, Connector connector, Limits limits) {
+    public Nodes(List<BaseUrl> urls, Connector connector, Settings settings) {
+        this.connector = connector;
+        this.settings = settings;
         loops = new MultiThreadIoEventLoopGroup(
-                limits.threads, new DefaultThreadFactory("clickledger-client", true), NioIoHandler.newFactory());
-        List<EventLoop> each =
-                Stream.generate(loops::next).limit(limits.threads).toList();
-        int pools = urls.size() * limits.threads;
-        int min = Math.floorDiv(limits.minConnections - 1, pools) + 1;
-        int max = Math.floorDiv(limits.maxConnections - 1, pools) + 1;
-        nodes = urls.stream()
-                .map(url -> {
-                    Addresses addresses = new Addresses(url.host());
-                    return new NodeEndpoint(
-                            addresses,
-                            each.stream()
-                                    .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
-                                    .toList(),
-                            new ConnectionPool(url, addresses, each.get(0), connector, 0, 1),
-                            limits.stallTimeout);
-                })
-                .toList();
-        each.get(0)
+                settings.threads, new DefaultThreadFactory("clickledger-client", true), NioIoHandler.newFactory());
+        eachLoop = Stream.generate(loops::next).limit(settings.threads).toList();
+        steering = new Steering(urls.stream().map(url -> endpoint(url, true)).toList(), this::learn);
+        routeWatch = new RouteWatch(steering);
+        hedges = new Hedges(steering, this::scheduleUnlessClosed);
+        eachLoop.get(0)
                 .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
                 .addListener(Nodes::reportFailure);
     }
 
+    /** It gets no request until it has passed a check, since the client's network may not reach it. */
+    private Optional<NodeEndpoint> learn(BaseUrl url) {
+        return connector.provesToBeOurs(url) ? Optional.of(endpoint(url, false)) : Optional.empty();
+    }
+
+    private NodeEndpoint endpoint(BaseUrl url, boolean healthy) {
+        Addresses addresses = new Addresses(url.host());
+        ConnectionPool.Size share =
+                new ConnectionPool.Size(() -> shareOf(settings.minConnections), () -> shareOf(settings.maxConnections));
+        return new NodeEndpoint(
+                url,
+                addresses,
+                eachLoop.stream()
+                        .map(loop -> new ConnectionPool(url, addresses, loop, connector, share))
+                        .toList(),
+                new ConnectionPool(url, addresses, eachLoop.get(0), connector, ConnectionPool.Size.UP_TO_ONE),
+                settings.stallTimeout,
+                this::scheduleUnlessClosed,
+                healthy);
+    }
+
+    private int shareOf(int connections) {
+        return Math.floorDiv(connections - 1, steering.all().size() * settings.threads) + 1;
+    }
+
+    /** How many the user has named. */
     public int size() {
-        return nodes.size();
+        return steering.given().size();
+    }
+
+    public Routes routes() {
+        return steering.routes();
     }
 
     /**
@@ -64,21 +99,45 @@ public final class Nodes implements AutoCloseable {
      *
      * @param patience bounds all of it, while the request's own timeout starts only once it has a connection
      */
-    public CompletableFuture<Response> send(ApiRequest request, Duration patience) {
+    public CompletableFuture<Response> send(ApiRequest request, Way way, Duration patience) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        giveUpAfter(patience, request, answer);
-        if (request.body().length == 0) {
-            route(request, answer);
-        } else {
-            window.add(request.body().length, answer, () -> route(request, answer));
-        }
+        begin(request, way, patience, answer);
+        overLink(request, answer, () -> carry(request, steering.choose(way), answer));
         return answer;
+    }
+
+    /** The same for a batch, which waits while its node is at its capacity. */
+    public Race sendBatch(ApiRequest request, Way way, Cargo cargo, Duration patience) {
+        Race race = new Race();
+        CompletableFuture<Response> answer = race.first;
+        begin(request, way, patience, answer);
+        if (!routes().areKnown()) {
+            overLink(request, answer, () -> carry(request, steering.choose(way), answer));
+            return race;
+        }
+        NodeEndpoint destination = steering.destination(way);
+        Runnable leave = () -> {
+            NodeEndpoint node = steering.wayTo(destination);
+            if (cargo == Cargo.HEDGED_CLICKS) {
+                hedges.watch(request, node, race);
+            }
+            carry(request, node, answer);
+        };
+        destination.windowFor(cargo, way).add(request.body().length, answer, () -> overLink(request, answer, leave));
+        return race;
+    }
+
+    private void begin(ApiRequest request, Way way, Duration patience, CompletableFuture<Response> answer) {
+        giveUpAfter(patience, request, answer);
+        if (way.kind() != Way.Kind.GIVEN_NODE) {
+            steerableRequests.increment();
+        }
     }
 
     /** A read goes on while bytes come, since its answer may be long. Its connection times its silence. */
     private void giveUpAfter(Duration patience, ApiRequest request, CompletableFuture<Response> answer) {
         Runnable end = () -> {
-            if (request.isRead() && nodes.stream().anyMatch(node -> node.wasHeardWithin(request.timeout()))) {
+            if (request.isRead() && steering.all().stream().anyMatch(node -> node.wasHeardWithin(request.timeout()))) {
                 giveUpAfter(request.timeout(), request, answer);
             } else {
                 answer.completeExceptionally(new NoAnswerException("no node answered in time"));
@@ -88,24 +147,38 @@ public final class Nodes implements AutoCloseable {
         Callbacks.whenDone(answer, (value, failure) -> timer.cancel(false));
     }
 
-    private void route(ApiRequest request, CompletableFuture<Response> answer) {
-        int turn = 0;
-        // After one round with no healthy node, the next is tried anyway.
-        for (int skipped = 0; skipped <= nodes.size(); skipped++) {
-            turn = turns.getAndIncrement() & Integer.MAX_VALUE;
-            if (nodes.get(turn % nodes.size()).healthy()) {
-                break;
-            }
-        }
-        try {
-            nodes.get(turn % nodes.size()).send(request, turn / nodes.size(), answer);
-        } catch (RejectedExecutionException closed) {
-            // It has waited in the window, and the client settles what is left.
+    private void overLink(ApiRequest request, CompletableFuture<Response> answer, Runnable leave) {
+        if (request.body().length == 0) {
+            leave.run();
+        } else {
+            link.add(request.body().length, answer, leave);
         }
     }
 
-    public void schedule(Runnable task, long delayMs) {
-        loops.schedule(task, delayMs, MILLISECONDS).addListener(Nodes::reportFailure);
+    private void carry(ApiRequest request, NodeEndpoint node, CompletableFuture<Response> answer) {
+        Callbacks.whenDone(answer, (response, failure) -> {
+            if (response == null || response.isUnavailable()) {
+                steering.failed(node);
+                routeWatch.troubled();
+            }
+        });
+        unlessClosed(() -> node.send(request, answer));
+    }
+
+    public void schedule(Runnable task, Duration delay) {
+        loops.schedule(task, delay.toNanos(), NANOSECONDS).addListener(Nodes::reportFailure);
+    }
+
+    private void scheduleUnlessClosed(Runnable task, long delayMs) {
+        unlessClosed(() -> schedule(() -> unlessClosed(task), Duration.ofMillis(delayMs)));
+    }
+
+    private static void unlessClosed(Runnable step) {
+        try {
+            step.run();
+        } catch (RejectedExecutionException closed) {
+            // What was due still runs while the threads end, and the client settles what is left.
+        }
     }
 
     private static void reportFailure(Future<?> task) {
@@ -115,13 +188,32 @@ public final class Nodes implements AutoCloseable {
     }
 
     void watch() {
-        if (nodes.size() > 1 || nodes.get(0).hasSeveralAddresses()) {
-            boolean anyIsSilent = nodes.stream().anyMatch(NodeEndpoint::isSilent);
-            try {
-                nodes.forEach(node -> node.watch(anyIsSilent, nodes));
-            } catch (RejectedExecutionException closed) {
-                // A round that was due still runs while the threads end, and nothing is left to watch.
+        unlessClosed(() -> {
+            long requests = steerableRequests.sum();
+            if (settings.routing) {
+                routeWatch.watch(requests);
             }
+            List<NodeEndpoint> nodes = steering.all();
+            if (nodes.size() > 1 || nodes.get(0).hasSeveralAddresses()) {
+                boolean anyIsSilent = nodes.stream().anyMatch(NodeEndpoint::isSilent);
+                nodes.forEach(node -> node.watch(anyIsSilent, nodes));
+                probe(nodes, requests);
+            }
+        });
+    }
+
+    /** Checks the nodes in turn, and each time also those that were late. */
+    private void probe(List<NodeEndpoint> nodes, long requests) {
+        long nowNs = System.nanoTime();
+        if (routes().areKnown()
+                && requests - requestsWhenProbed >= REQUESTS_PER_PROBE
+                && nowNs - probedNs >= PROBE_INTERVAL_NS) {
+            probedNs = nowNs;
+            requestsWhenProbed = requests;
+            NodeEndpoint next = nodes.get(Math.floorMod(probes++, nodes.size()));
+            nodes.stream()
+                    .filter(node -> node.healthy() && (node.equals(next) || node.wasLate()))
+                    .forEach(node -> node.check(nodes));
         }
     }
 

@@ -12,6 +12,15 @@ public record Response(int status, String mediaType, long retryAfterMs, byte[] b
         return status == 503 || isProxyWithoutNode();
     }
 
+    public boolean isOverloaded() {
+        return status == 429;
+    }
+
+    /** Whether the node itself had no room, and not just some item's shard. */
+    boolean isRefusedWhole() {
+        return isOverloaded() && mediaType.equals("application/problem+json");
+    }
+
     /** Edge networks have codes of their own for it, from 520 on. */
     boolean isProxyWithoutNode() {
         return status == 502 || status == 504 || status >= 520;

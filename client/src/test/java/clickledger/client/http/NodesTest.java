@@ -19,11 +19,13 @@ class NodesTest {
             refusing.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             BaseUrl url = BaseUrl.of(URI.create("http://127.0.0.1:" + refusing.getLocalPort()));
             Duration minute = Duration.ofMinutes(1);
-            Nodes nodes = new Nodes(List.of(url, url), new Connector(null, null), new Nodes.Limits(1, 0, 2, minute));
+            Nodes nodes =
+                    new Nodes(List.of(url, url), new Connector(null, null), new Nodes.Settings(1, 0, 2, minute, true));
             try (nodes) {
                 // A node that has refused is checked in every round.
                 ApiRequest request = new ApiRequest("GET", "/v1/status", "", new byte[0], minute, true);
-                assertThatThrownBy(nodes.send(request, minute)::join).hasCauseInstanceOf(UnreachableException.class);
+                assertThatThrownBy(nodes.send(request, Way.GIVEN_NODE, minute)::join)
+                        .hasCauseInstanceOf(UnreachableException.class);
             }
 
             assertThatCode(nodes::watch).doesNotThrowAnyException();

@@ -9,6 +9,7 @@ import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.admin.health.ClusterRoutes;
 import clickledger.server.admin.health.Health;
+import clickledger.server.admin.health.RoutesRoute;
 import clickledger.server.admin.health.SetAsideRoutes;
 import clickledger.server.admin.health.UpgradeRoutes;
 import clickledger.server.admin.metrics.HttpMetrics;
@@ -106,6 +107,7 @@ public final class HttpApi implements AutoCloseable {
         SealCache seals = new SealCache(node);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new Gateway(node.spec(), node.shards(), node.transport(), node.metrics()).routes());
+        routes.add(new RoutesRoute(node).route());
         routes.addAll(new CountRoutes(node).routes());
         routes.addAll(new LedgerRoutes(node).routes());
         routes.addAll(new StoryRoutes(node).routes());

@@ -1,0 +1,78 @@
+package clickledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an item's line, with its click id first. Setting up Jackson for each item would cost more than all else that a client does. */
+final class ItemJson {
+    private static final int USUAL_LENGTH = 192;
+
+    private final StringBuilder json = new StringBuilder(USUAL_LENGTH);
+
+    private ItemJson(@Nullable String clickId) {
+        // A node names what is wrong with an item, also that its id is missing.
+        if (clickId == null) {
+            json.append("{\"click_id\":null");
+        }
+        text("{\"click_id\":", clickId);
+    }
+
+    static byte[] of(Click click) {
+        return new ItemJson(click.clickId())
+                .number(",\"advertiser_id\":", click.advertiserId())
+                .number(",\"ad_id\":", click.adId())
+                .number(",\"event_time\":", click.eventTime().toEpochMilli())
+                .number(",\"cost_micros\":", click.costMicros())
+                .text(",\"source\":", click.source())
+                .text(",\"currency\":", click.currency())
+                .end();
+    }
+
+    static byte[] of(Verdict verdict) {
+        ItemJson item = new ItemJson(verdict.clickId())
+                .text(",\"verdict_id\":", verdict.verdictId())
+                .text(",\"action\":", verdict.action().name().toLowerCase(Locale.ROOT))
+                .text(",\"reason\":", verdict.reason())
+                .text(",\"public_reason\":", verdict.publicReason());
+        Long advertiserId = verdict.advertiserId();
+        if (advertiserId != null) {
+            item.number(",\"advertiser_id\":", advertiserId);
+        }
+        Instant eventTime = verdict.eventTime();
+        if (eventTime != null) {
+            item.number(",\"event_time\":", eventTime.toEpochMilli());
+        }
+        return item.end();
+    }
+
+    private ItemJson number(String start, long value) {
+        json.append(start).append(value);
+        return this;
+    }
+
+    private ItemJson text(String start, @Nullable String value) {
+        if (value != null) {
+            json.append(start);
+            quote(value);
+        }
+        return this;
+    }
+
+    private void quote(String value) {
+        for (int i = 0; i < value.length(); i++) {
+            char next = value.charAt(i);
+            if (next < ' ' || next > '~' || next == '"' || next == '\\') {
+                json.append(new String(ClientJson.MAPPER.writeValueAsBytes(value), UTF_8));
+                return;
+            }
+        }
+        json.append('"').append(value).append('"');
+    }
+
+    private byte[] end() {
+        return json.append('}').toString().getBytes(UTF_8);
+    }
+}

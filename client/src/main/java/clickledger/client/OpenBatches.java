@@ -1,0 +1,162 @@
+package clickledger.client;
+
+import clickledger.client.http.Routes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Sorts items into one open batch for each leader. A batch closes when it is full, or its first item has lingered. Those that are then too
+ * small for a request of their own are joined, and go through a gateway. It reads no clock, and is not thread-safe.
+ *
+ * @param <T> what the caller keeps with each item
+ */
+public final class OpenBatches<T> {
+    /** A request costs a node about as much as forwarding this many items does. */
+    static final int FEWEST_DIRECT_ITEMS = 32;
+
+    private final Supplier<Routes> routes;
+    private final Batch.Kind kind;
+    private final int batchItems;
+    private final long lingerNs;
+    private final Map<Integer, Open<T>> byLeader = new HashMap<>();
+    private final List<Closed<T>> closed = new ArrayList<>();
+
+    /** A batch to send, and its items' tags in the same order. */
+    public record Closed<T>(Batch batch, List<T> tags) {}
+
+    /** A batch that was open when an item joined it. */
+    public static final class Open<T> {
+        private final int leader;
+        private final Batch.Builder lines;
+        private final List<T> tags;
+        private long sinceNs;
+        private boolean isClosed;
+
+        private Open(int leader, Batch.Builder lines, int expectedItems) {
+            this.leader = leader;
+            this.lines = lines;
+            tags = new ArrayList<>(expectedItems);
+        }
+    }
+
+    OpenBatches(Supplier<Routes> routes, Batch.Kind kind, int batchItems, long lingerNs) {
+        this.routes = routes;
+        this.kind = kind;
+        this.batchItems = batchItems;
+        this.lingerNs = lingerNs;
+    }
+
+    /** Takes an item as {@link Batch.Builder#addJson} does. {@code nowNs} is asked only for a batch's first item. */
+    public Open<T> add(byte[] json, int offset, int length, T tag, LongSupplier nowNs) {
+        Routes known = routes.get();
+        int leader = known.areKnown() ? ClickIds.leader(known, json, offset, offset + length) : Routes.NO_NODE;
+        Open<T> open = byLeader.get(leader);
+        if (open == null) {
+            open = new Open<>(leader, new Batch.Builder(kind), 0);
+            byLeader.put(leader, open);
+        } else if (!open.tags.isEmpty() && !open.lines.hasRoomFor(length)) {
+            open = close(open);
+        }
+        if (open.tags.isEmpty()) {
+            open.sinceNs = nowNs.getAsLong();
+        }
+        append(open, json, offset, length, tag);
+        return open;
+    }
+
+    /** Puts an item behind an earlier one, whatever the routes have become. False if that batch takes no more. */
+    boolean addTo(Open<T> open, byte[] json, T tag) {
+        boolean fits = !open.isClosed && open.lines.hasRoomFor(json.length);
+        if (fits) {
+            append(open, json, 0, json.length, tag);
+        }
+        return fits;
+    }
+
+    /** How long until the next batch has lingered, or {@link Long#MAX_VALUE} if there are no items. */
+    public long untilLingeredNs(long nowNs) {
+        long leastNs = Long.MAX_VALUE;
+        for (Open<T> open : byLeader.values()) {
+            if (!open.tags.isEmpty()) {
+                leastNs = Math.min(leastNs, lingerNs - (nowNs - open.sinceNs));
+            }
+        }
+        return leastNs;
+    }
+
+    public void closeLingered(long nowNs) {
+        closeIf(open -> nowNs - open.sinceNs >= lingerNs);
+    }
+
+    public void closeAll() {
+        closeIf(open -> true);
+    }
+
+    /** The batches that have closed since the last call. */
+    public List<Closed<T>> takeClosed() {
+        if (closed.isEmpty()) {
+            return List.of();
+        }
+        List<Closed<T>> taken = List.copyOf(closed);
+        closed.clear();
+        return taken;
+    }
+
+    private void append(Open<T> open, byte[] json, int offset, int length, T tag) {
+        open.lines.addJson(json, offset, length);
+        open.tags.add(tag);
+        if (open.tags.size() == batchItems) {
+            close(open);
+        }
+    }
+
+    private void closeIf(Predicate<Open<T>> isDue) {
+        List<Open<T>> small = new ArrayList<>();
+        for (Open<T> open : List.copyOf(byLeader.values())) {
+            if (open.tags.size() < FEWEST_DIRECT_ITEMS && !open.tags.isEmpty()) {
+                small.add(open);
+            } else if (!open.tags.isEmpty() && isDue.test(open)) {
+                close(open);
+            }
+        }
+        if (small.stream().anyMatch(isDue)) {
+            join(small);
+        }
+    }
+
+    /** Each batch stays whole, and so each id's items stay together. */
+    private void join(List<Open<T>> small) {
+        Open<T> joined = small.get(0);
+        for (Open<T> next : small.subList(1, small.size())) {
+            if (joined.tags.size() + next.tags.size() <= batchItems && joined.lines.takeAllOf(next.lines)) {
+                joined.tags.addAll(next.tags);
+                renew(next);
+            } else {
+                close(joined, Routes.NO_NODE);
+                joined = next;
+            }
+        }
+        close(joined, Routes.NO_NODE);
+    }
+
+    private Open<T> close(Open<T> open) {
+        return close(open, open.leader);
+    }
+
+    private Open<T> close(Open<T> open, int leader) {
+        closed.add(new Closed<>(open.lines.buildFor(leader), open.tags));
+        return renew(open);
+    }
+
+    private Open<T> renew(Open<T> open) {
+        open.isClosed = true;
+        Open<T> next = new Open<>(open.leader, open.lines, open.tags.size());
+        byLeader.put(open.leader, next);
+        return next;
+    }
+}

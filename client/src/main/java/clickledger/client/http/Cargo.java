@@ -1,0 +1,10 @@
+package clickledger.client.http;
+
+/** What a batch holds. */
+public enum Cargo {
+    CLICKS,
+    /** Clicks that may be sent a second time while their first try is late. */
+    HEDGED_CLICKS,
+    /** Never hedged, since a verdict's repeat gets another answer than its first try. */
+    VERDICTS
+}
