@@ -1,5 +1,8 @@
 package clickledger.core.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.io.Sha256;
@@ -11,7 +14,6 @@ import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
-import java.util.List;
 
 /**
  * The Merkle tree of one shard's invoices of one period, built as they pass. docs/internals/sealing.md specifies the bytes,
@@ -22,36 +24,54 @@ public final class InvoiceTree {
 
     private static final byte LEAF = 0;
     private static final byte NODE = 1;
+    private static final int HELD_CHARACTERS = 4096;
 
     private final ClusterSpec spec;
     private final MessageDigest digest = Sha256.newDigest();
     private final Deque<Subtree> subtrees = new ArrayDeque<>();
+    private final String series;
+    private final Int2ObjectMap<String> periodNames = new Int2ObjectOpenHashMap<>();
+
+    /** What of the present leaf is not hashed yet. */
+    private final StringBuilder text = new StringBuilder();
+
     private boolean inLeaf;
 
     public InvoiceTree(ClusterSpec spec) {
         this.spec = spec;
+        series = ClusterSpec.seriesOf(spec.clusterId());
     }
 
     /** Nobody can work it out without the cluster's secret key, which a restore keeps. */
     public static String salt(ClusterSpec spec, String sealingClusterId, Invoice invoice) {
+        return salt(spec, sealingClusterId, invoice, Sha256.newDigest());
+    }
+
+    private static String salt(ClusterSpec spec, String sealingClusterId, Invoice invoice, MessageDigest digest) {
         String seed = "invoice salt," + spec.hashKey() + "," + sealingClusterId + "," + invoice.period() + ","
                 + invoice.advertiserId();
-        return Sha256.hex(List.of(seed.getBytes(UTF_8)));
+        return HexFormat.of().formatHex(digest.digest(seed.getBytes(UTF_8)));
     }
 
     /** Starts the next leaf. Its lines follow. */
     public void add(Invoice invoice) {
         endLeaf();
         inLeaf = true;
+        text.append(salt(spec, spec.clusterId(), invoice, digest)).append(',').append(series);
         digest.update(LEAF);
-        write(salt(spec, spec.clusterId(), invoice) + "," + ClusterSpec.seriesOf(spec.clusterId()) + ","
-                + invoice.number()
-                + "," + invoice.advertiserId() + "," + text(invoice.total()) + "," + invoice.priorMicros() + ","
-                + invoice.amountDue() + "," + invoice.roundingMicros());
+        field(invoice.number());
+        field(invoice.advertiserId());
+        fields(invoice.total());
+        field(invoice.priorMicros());
+        field(invoice.amountDue());
+        field(invoice.roundingMicros());
+        endLine();
     }
 
     public void add(Line line) {
-        write(line.adId() + "," + BillingCalendar.name(line.servicePeriod()) + "," + text(line.total()));
+        text.append(line.adId()).append(',').append(periodNames.computeIfAbsent(line.servicePeriod(), BillingCalendar::name));
+        fields(line.total());
+        endLine();
     }
 
     /** In hex. Nothing may be added afterwards. */
@@ -67,6 +87,7 @@ public final class InvoiceTree {
     private void endLeaf() {
         if (inLeaf) {
             inLeaf = false;
+            hashText();
             Subtree newest = new Subtree(1, digest.digest());
             while (!subtrees.isEmpty() && subtrees.element().leaves() == newest.leaves()) {
                 newest = join(subtrees.pop(), newest);
@@ -81,11 +102,33 @@ public final class InvoiceTree {
         return new Subtree(left.leaves() + right.leaves(), digest.digest(right.hash()));
     }
 
-    private void write(String line) {
-        digest.update((line + "\n").getBytes(UTF_8));
+    private void fields(Amounts total) {
+        field(total.clicks());
+        field(total.voided());
+        field(total.costMicros());
     }
 
-    private static String text(Amounts total) {
-        return total.clicks() + "," + total.voided() + "," + total.costMicros();
+    /** A {@code BigInteger} prints ten times slower than a {@code long}. */
+    private void field(BigInteger value) {
+        if (value.bitLength() < Long.SIZE) {
+            field(value.longValue());
+        } else {
+            text.append(',').append(value);
+        }
+    }
+
+    private void field(long value) {
+        text.append(',').append(value);
+    }
+
+    private void endLine() {
+        if (text.append('\n').length() >= HELD_CHARACTERS) {
+            hashText();
+        }
+    }
+
+    private void hashText() {
+        digest.update(text.toString().getBytes(UTF_8));
+        text.setLength(0);
     }
 }

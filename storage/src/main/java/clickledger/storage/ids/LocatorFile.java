@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import java.util.function.ObjIntConsumer;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
@@ -206,19 +207,38 @@ final class LocatorFile implements Locator {
     @Nullable
     Decision[] decisions(int fromRow, int endRow) {
         @Nullable Decision[] decisions = new Decision[endRow - fromRow];
+        forEachRow((decision, row) -> {
+            if (row >= fromRow && row < endRow) {
+                decisions[row - fromRow] = decision;
+            }
+        });
+        return decisions;
+    }
+
+    /** It reads the whole file. */
+    BitSet duplicateRows() {
+        BitSet rows = new BitSet();
+        forEachRow((decision, row) -> {
+            if (decision == Decision.DUPLICATE) {
+                rows.set(row);
+            }
+        });
+        return rows;
+    }
+
+    private void forEachRow(ObjIntConsumer<Decision> action) {
         for (int side = 0; side < 2; side++) {
             int end = bounds((side + 1) << bucketBits, 0)[0];
             for (int from = bounds(side << bucketBits, 0)[0]; from < end; from += SCAN_ENTRIES) {
                 byte[] entries = readEntries(from, Math.min(end, from + SCAN_ENTRIES));
                 for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
                     long entry = entryAt(entries, at);
-                    if (valueOf(entry) >= fromRow && valueOf(entry) < endRow && kindOf(entry) != MOVED) {
-                        decisions[valueOf(entry) - fromRow] = decisionOf(side == 1, kindOf(entry));
+                    if (kindOf(entry) != MOVED) {
+                        action.accept(decisionOf(side == 1, kindOf(entry)), valueOf(entry));
                     }
                 }
             }
         }
-        return decisions;
     }
 
     /** The hashes are sorted, so each bucket is read once. */

@@ -21,6 +21,9 @@ record RowMarks(long[] marks, int count) implements Locator {
 
     private static final int KIND_MASK = 3;
 
+    /** A filter of so many of the hash's bits spares nearly all rows a search. */
+    private static final int FILTER_BITS = 15;
+
     static int kindOf(long mark) {
         return (int) mark & KIND_MASK;
     }
@@ -51,8 +54,12 @@ record RowMarks(long[] marks, int count) implements Locator {
     @Override
     public List<Match> matches(long[] hashes, boolean clicksOnly) {
         List<Match> matches = new ArrayList<>();
+        boolean[] mayBeWanted = new boolean[1 << FILTER_BITS];
+        for (long hash : hashes) {
+            mayBeWanted[HashRange.top(hash, FILTER_BITS)] = true;
+        }
         for (int row = 0; row < count; row++) {
-            if (Arrays.binarySearch(hashes, marks[row] & IdHash.MASK) < 0) {
+            if (!mayBeWanted[HashRange.top(marks[row], FILTER_BITS)] || Arrays.binarySearch(hashes, marks[row] & IdHash.MASK) < 0) {
                 continue;
             }
             int kind = kindOf(marks[row]);

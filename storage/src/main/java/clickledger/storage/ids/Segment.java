@@ -156,14 +156,7 @@ final class Segment implements RawSegment, DecidedSegment {
 
     @Override
     public BitSet duplicateRows() {
-        @Nullable Decision[] decisions = locatorFile().decisions(0, info.attempts() + info.verdicts());
-        BitSet rows = new BitSet();
-        for (int row = 0; row < decisions.length; row++) {
-            if (decisions[row] == Decision.DUPLICATE) {
-                rows.set(row);
-            }
-        }
-        return rows;
+        return locatorFile().duplicateRows();
     }
 
     @Override

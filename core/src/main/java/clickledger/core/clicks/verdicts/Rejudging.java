@@ -75,14 +75,18 @@ public final class Rejudging {
     }
 
     /**
-     * The {@link #suspects} among the ids whose verdicts can be wrong with no trace in the recount's digest. The terms of a void
-     * and its retraction cancel, and none tells why a void with a time took no click at once.
+     * The verdicts that can be wrong with no trace in the recount's digest. The terms of a void and its retraction cancel, and
+     * none tells why a void with a time took no click at once.
      */
-    public List<String> unseenSuspects(List<VerdictRow> verdicts) {
-        List<VerdictRow> unseen = verdicts.stream()
+    public List<VerdictRow> unseen(List<VerdictRow> verdicts) {
+        return verdicts.stream()
                 .filter(row -> row.verdict().action() == Verdict.Action.RETRACT
                         || (row.verdict().eventTimeMs() != null && !wasAccepted(row)))
                 .toList();
+    }
+
+    /** The {@link #suspects} among the ids of {@link #unseen} verdicts. */
+    public List<String> unseenSuspects(List<VerdictRow> unseen) {
         return judge(unseen).differing().stream()
                 .map(Draft::history)
                 .filter(Rejudged::showsFault)
