@@ -267,7 +267,8 @@ class LedgerReplicaTest {
     @Test
     void theIntervalGrowsWithTheRateAndMostInARevisionStorm() {
         assertThat(longestIntervalMs(5, DeltaRows.ON_TIME)).isBetween(1000L, 2000L);
-        assertThat(longestIntervalMs(18_000, DeltaRows.ON_TIME)).isBetween(7000L, 10_000L);
+        assertThat(longestIntervalMs(18_000, DeltaRows.ON_TIME)).isBetween(1000L, 2500L);
+        assertThat(longestIntervalMs(70_000, DeltaRows.ON_TIME)).isBetween(4000L, 10_000L);
         assertThat(longestIntervalMs(18_000, DeltaRows.LATE)).isBetween(20_000L, 60_000L);
     }
 

@@ -21,13 +21,13 @@ final class PublishPace {
     /** Rounds go on during a storm, so that its end is noticed and batches don't pile up at the sources. */
     private static final long STORM_MS = 40_000;
 
-    /** About 30,000 deltas a second. */
-    private static final long PEAK_BYTES_PER_MS = 450;
+    /** About 200,000 deltas a second. */
+    private static final long PEAK_BYTES_PER_MS = 3000;
 
-    /** Below about 8,000 deltas a second there is little to coalesce. */
-    private static final long QUIET_BYTES_PER_MS = 120;
+    /** Up to about 40,000 deltas a second, fresh figures are worth more than the entries that waiting would save. */
+    private static final long QUIET_BYTES_PER_MS = 600;
 
-    private static final long STORM_DELTAS = 100_000;
+    private static final long STORM_REVISIONS_PER_MS = 11;
 
     /** Sources tick twice a second, so one that is this far behind another has missed a round. */
     private static final long STRAGGLER_MS = 1200;
@@ -39,6 +39,7 @@ final class PublishPace {
     private final LedgerLimits limits;
     private long lastPublishMs;
     private long roundMs;
+    private long lastRoundMs;
     private Load atLastRound = Load.NONE;
 
     /** The watermark that the last publish would have reached if no source had missed it, while one has. */
@@ -68,6 +69,7 @@ final class PublishPace {
         this.spec = spec;
         this.limits = limits;
         lastPublishMs = nowMs;
+        lastRoundMs = nowMs;
         roundMs = nowMs + QUIET_MS;
     }
 
@@ -81,15 +83,17 @@ final class PublishPace {
         long waitedMs = Math.max(QUIET_MS, nowMs - lastPublishMs);
         long intervalMs = intervalMs(prospect.pendingBytes() / waitedMs);
         boolean round = nowMs >= roundMs;
-        boolean stormWaits = isStorm(prospect.summed()) && waitedMs < STORM_MS;
+        boolean stormWaits = isStorm(prospect.summed(), nowMs) && waitedMs < STORM_MS;
         if ((round && !stormWaits) || isUrgent(watermarkMs, prospect)) {
             lastPublishMs = nowMs;
+            lastRoundMs = nowMs;
             roundMs = nowMs + intervalMs;
             atLastRound = Load.NONE;
             missedMs = prospect.watermarkMs() < prospect.expectedMs() ? prospect.expectedMs() : Long.MAX_VALUE;
             return true;
         }
         if (round) {
+            lastRoundMs = nowMs;
             roundMs = nowMs + PEAK_MS;
             atLastRound = prospect.summed();
         }
@@ -103,9 +107,9 @@ final class PublishPace {
     }
 
     /** Whether many deltas have come since the last round, and mostly revisions. */
-    private boolean isStorm(Load summed) {
+    private boolean isStorm(Load summed, long nowMs) {
         long revisions = summed.revisions() - atLastRound.revisions();
-        return revisions >= STORM_DELTAS && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
+        return revisions >= STORM_REVISIONS_PER_MS * Math.clamp(nowMs - lastRoundMs, QUIET_MS, PEAK_MS) && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
     }
 
     private boolean isUrgent(long watermarkMs, Prospect prospect) {
