@@ -1,8 +1,5 @@
 package clickledger.core.ledger;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.io.Sha256;
@@ -10,6 +7,9 @@ import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -69,7 +69,9 @@ public final class InvoiceTree {
     }
 
     public void add(Line line) {
-        text.append(line.adId()).append(',').append(periodNames.computeIfAbsent(line.servicePeriod(), BillingCalendar::name));
+        text.append(line.adId())
+                .append(',')
+                .append(periodNames.computeIfAbsent(line.servicePeriod(), BillingCalendar::name));
         fields(line.total());
         endLine();
     }

@@ -77,16 +77,18 @@ final class VerdictCheck {
                         cutPosition,
                         (moment, rows) -> steps.read(() -> moment.unseen(rows.stream()
                                         .filter(row -> row.stampMs() >= billed.startMs())
-                                        .toList())).thenCompose(unseen -> rejudge(unseen, suspects)))
+                                        .toList()))
+                                .thenCompose(unseen -> rejudge(unseen, suspects)))
                 .thenCompose(_ -> mender.mend(List.copyOf(suspects)))
                 .thenApply(_ -> true);
     }
 
     private CompletableFuture<?> rejudge(List<VerdictRow> unseen, Set<String> suspects) {
-        return steps.inTurn(unseen.stream().gather(Gatherers.windowFixed(UNSEEN_A_STEP)).toList(), some -> {
-            Rejudging moment = shard.rejudging();
-            return collect(() -> moment.unseenSuspects(some), suspects);
-        });
+        return steps.inTurn(
+                unseen.stream().gather(Gatherers.windowFixed(UNSEEN_A_STEP)).toList(), some -> {
+                    Rejudging moment = shard.rejudging();
+                    return collect(() -> moment.unseenSuspects(some), suspects);
+                });
     }
 
     private CompletableFuture<Boolean> mend(

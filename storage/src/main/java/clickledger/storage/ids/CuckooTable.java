@@ -66,7 +66,7 @@ final class CuckooTable {
         counts = new byte[lines];
         long bytes = (long) lines * Line.BYTES;
         memory = bytes > MAX_COLLECTED_BYTES
-                ? Malloc.zeroed(bytes, Line.BYTES)
+                ? Slabs.SHARED.allocate(lines)
                 : Arena.ofAuto().allocate(bytes, Line.BYTES);
         lineZero = memory.address() / Line.BYTES;
     }
@@ -329,7 +329,7 @@ final class CuckooTable {
     /** No other thread may be using the table. */
     void free() {
         if (memory.byteSize() > MAX_COLLECTED_BYTES) {
-            Malloc.free(memory);
+            Slabs.SHARED.free(memory);
         }
         memory = MemorySegment.NULL;
     }

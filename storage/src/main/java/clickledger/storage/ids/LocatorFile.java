@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import java.util.function.ObjIntConsumer;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

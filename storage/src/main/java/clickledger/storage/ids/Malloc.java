@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -9,29 +10,35 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Memory from the C library, which any thread may use and free. A shared arena would do, but closing one stops every
- * thread of the node, and a growing table closes dozens a second. Nothing checks for use after {@link #free}.
+ * Memory from the C library, which any thread may use and free. An arena would touch it before it is marked for huge pages,
+ * and closing a shared one stops every thread of the node. Nothing checks for use after {@link #free}.
  */
 @SuppressWarnings("restricted")
 final class Malloc {
+    static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int MADV_HUGEPAGE = 14;
+    private static final MethodHandle ADVISE =
+            function("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle ALLOCATE =
             function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(ADDRESS));
 
     private Malloc() {}
 
-    /** The size is a multiple of the alignment. */
-    static MemorySegment zeroed(long bytes, long alignment) {
+    /** The size is a multiple of a huge page's. A system that has none gives ordinary pages. They are not zeroed. */
+    static MemorySegment hugePages(long bytes) {
         MemorySegment memory;
         try {
-            memory = (MemorySegment) ALLOCATE.invokeExact(alignment, bytes);
+            memory = (MemorySegment) ALLOCATE.invokeExact(HUGE_PAGE_BYTES, bytes);
+            ADVISE.invokeExact(memory, bytes, MADV_HUGEPAGE);
         } catch (Throwable impossible) {
             throw new LinkageError("aligned_alloc", impossible);
         }
         if (memory.address() == 0) {
             throw new OutOfMemoryError("cannot allocate " + bytes + " bytes for the id index");
         }
-        return memory.reinterpret(bytes).fill((byte) 0);
+        return memory.reinterpret(bytes);
     }
 
     static void free(MemorySegment memory) {

@@ -59,7 +59,8 @@ record RowMarks(long[] marks, int count) implements Locator {
             mayBeWanted[HashRange.top(hash, FILTER_BITS)] = true;
         }
         for (int row = 0; row < count; row++) {
-            if (!mayBeWanted[HashRange.top(marks[row], FILTER_BITS)] || Arrays.binarySearch(hashes, marks[row] & IdHash.MASK) < 0) {
+            if (!mayBeWanted[HashRange.top(marks[row], FILTER_BITS)]
+                    || Arrays.binarySearch(hashes, marks[row] & IdHash.MASK) < 0) {
                 continue;
             }
             int kind = kindOf(marks[row]);

@@ -1,50 +1,69 @@
 package clickledger.storage.verdicts;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fingerprints of the ids for which a void began to wait on one day, in 16 MiB at most. They are counted, because ids
- * may share one. Past a million they become bits, which are never cleared: ever more clicks then read a history for
+ * Fingerprints of the ids for which a void began to wait on one day, in 20 MiB at most. They are counted, because ids
+ * may share one. Past a million only their filter is kept, which is then never cleared: ever more clicks read a history for
  * nothing, and none misses its void.
  */
 final class WaitingDay {
     static final int MAX_COUNTED = 1_000_000;
 
-    private static final int BITS = 1 << 27;
+    private static final int MIN_BITS = 1 << 14;
+    private static final int MAX_BITS = 1 << 27;
+    private static final int BITS_PER_ID = 16;
 
-    /** Sparse, since every click probes it, and a probe that meets an empty slot is one that can be predicted. */
-    private Int2IntOpenHashMap counts = new Int2IntOpenHashMap(256, 0.5f);
+    private @Nullable Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
 
-    private @Nullable BitSet bits;
+    /** Every click asks, and nearly all get their answer here: from the cache, and by a branch that is predicted. */
+    private long[] filter = new long[MIN_BITS / Long.SIZE];
+
+    /** Also those whose wait has ended since the filter was built. */
+    private int filtered;
 
     void add(int fingerprint) {
-        if (bits != null) {
-            bits.set(bitOf(fingerprint));
-        } else if (counts.addTo(fingerprint, 1) == 0 && counts.size() > MAX_COUNTED) {
-            BitSet all = new BitSet(BITS);
-            counts.keySet().forEach(counted -> all.set(bitOf(counted)));
-            bits = all;
-            counts = new Int2IntOpenHashMap(0);
+        addToFilter(fingerprint);
+        if (counts == null) {
+            return;
+        }
+        counts.addTo(fingerprint, 1);
+        if (counts.size() > MAX_COUNTED) {
+            buildFilter(MAX_BITS, counts.keySet());
+            counts = null;
+        } else if (++filtered > filter.length * (Long.SIZE / BITS_PER_ID)) {
+            buildFilter(Math.max(MIN_BITS, Integer.highestOneBit(3 * BITS_PER_ID * counts.size())), counts.keySet());
         }
     }
 
     void remove(int fingerprint) {
-        if (bits == null && counts.addTo(fingerprint, -1) <= 1) {
+        if (counts != null && counts.addTo(fingerprint, -1) <= 1) {
             counts.remove(fingerprint);
         }
     }
 
     boolean isEmpty() {
-        return bits == null && counts.isEmpty();
+        return counts != null && counts.isEmpty();
     }
 
     boolean contains(int fingerprint) {
-        return bits != null ? bits.get(bitOf(fingerprint)) : counts.containsKey(fingerprint);
+        return (filter[wordOf(fingerprint)] & 1L << fingerprint) != 0
+                && (counts == null || counts.containsKey(fingerprint));
     }
 
-    private static int bitOf(int fingerprint) {
-        return fingerprint & (BITS - 1);
+    private void buildFilter(int bits, IntSet fingerprints) {
+        filter = new long[bits / Long.SIZE];
+        fingerprints.forEach(this::addToFilter);
+        filtered = fingerprints.size();
+    }
+
+    private void addToFilter(int fingerprint) {
+        filter[wordOf(fingerprint)] |= 1L << fingerprint;
+    }
+
+    private int wordOf(int fingerprint) {
+        return fingerprint >>> 6 & (filter.length - 1);
     }
 }

@@ -109,7 +109,8 @@ final class PublishPace {
     /** Whether many deltas have come since the last round, and mostly revisions. */
     private boolean isStorm(Load summed, long nowMs) {
         long revisions = summed.revisions() - atLastRound.revisions();
-        return revisions >= STORM_REVISIONS_PER_MS * Math.clamp(nowMs - lastRoundMs, QUIET_MS, PEAK_MS) && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
+        return revisions >= STORM_REVISIONS_PER_MS * Math.clamp(nowMs - lastRoundMs, QUIET_MS, PEAK_MS)
+                && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
     }
 
     private boolean isUrgent(long watermarkMs, Prospect prospect) {
