@@ -145,6 +145,23 @@ public final class Raft {
     }
 
     /**
+     * Gives an empty log the group's first voters, if this member is one of them. All that are ever told must be told the same. They
+     * then have the same first entry, as if a leader of term 1 had sent it, so it promises nothing and ends no doubt.
+     */
+    public void found(List<MemberId> voters) {
+        if (log.lastIndex() >= 0 || !log.voters().equals(Voters.UNKNOWN) || !voters.contains(self)) {
+            return;
+        }
+        if (term() == 0) {
+            enterTerm(1, null);
+        }
+        Entry first = new Entry.Change(1, Voters.of(voters));
+        log.append(first);
+        output.write(new Write.Entries(0, List.of(first)));
+        proveAtFloor();
+    }
+
+    /**
      * Names other voters without anyone's consent, in a term after {@code latestTerm}. Only for the latest log of a group that can
      * never have a quorum again. What only the lost voters had is gone.
      */

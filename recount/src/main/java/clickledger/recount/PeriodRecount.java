@@ -1,6 +1,7 @@
 package clickledger.recount;
 
 import static clickledger.recount.PeriodBorders.DAY_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.SegmentFiles.Kind;
@@ -19,6 +20,8 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.duckdb.DuckDBColumnType;
 
 /**
  * Recounts what one click shard's archive bills to one period. It advances in slices of stamps, which add up to the
@@ -55,6 +58,7 @@ public final class PeriodRecount implements AutoCloseable {
             .thenComparingLong(Window::startMs);
 
     private final PeriodBorders borders;
+    private final long firstMs;
     private final ProvenArchive archive;
     private final OldRows oldRows;
     private final Limits limits;
@@ -99,7 +103,13 @@ public final class PeriodRecount implements AutoCloseable {
         this.carried = Stream.of(Kind.values())
                 .map(kind -> new CarriedRows(kind, scratch))
                 .toList();
-        this.throughMs = borders.firstStampMs();
+        firstMs = Math.clamp(shard.fromMs(), borders.firstStampMs(), borders.cutMs());
+        throughMs = firstMs;
+    }
+
+    /** Takes the shard's later hand-overs. It must know of each before it advances past it. */
+    public void update(ShardShare shard) {
+        archive.update(shard);
     }
 
     /**
@@ -110,10 +120,23 @@ public final class PeriodRecount implements AutoCloseable {
      */
     public void advance(LongFunction<List<SegmentFiles>> manifest, long toMs) {
         requireSound();
-        long fromMs = throughMs;
-        throughMs = Math.clamp(toMs, fromMs, borders.cutMs());
-        unfinished = true;
         archive.update(manifest);
+        long endMs = Math.min(toMs, borders.cutMs());
+        while (throughMs < endMs) {
+            countUpTo(Math.min(
+                    endMs,
+                    archive.shard()
+                            .handOverAfter(throughMs)
+                            .map(HandOver::stampMs)
+                            .orElse(endMs)));
+        }
+    }
+
+    /** The shard has the same keys all through the slice. */
+    private void countUpTo(long toMs) {
+        long fromMs = throughMs;
+        throughMs = toMs;
+        unfinished = true;
         if (hasRowsFrom(fromMs)) {
             try (Database database = open(fromMs, throughMs, room())) {
                 archive.proveWhole(database, fromMs, throughMs - 1);
@@ -121,7 +144,7 @@ public final class PeriodRecount implements AutoCloseable {
                 addChanges(database);
             }
             pass(fromMs, throughMs, HashSlice.ALL, (database, found) -> {
-                counts = counts.plus(found);
+                counts = counts.plus(found).plus(new Counts(0, 0, 0, -dropFindingsOfOthers(database, fromMs)));
                 defineChanges(database, List.of(), "corrections");
                 addChanges(database);
                 addDigests(database);
@@ -250,7 +273,7 @@ public final class PeriodRecount implements AutoCloseable {
      */
     public void withChanges(Consumer<Database> queries) {
         requireSound();
-        long fromMs = borders.firstStampMs();
+        long fromMs = firstMs;
         if (!hasRowsFrom(fromMs)) {
             return;
         }
@@ -338,6 +361,29 @@ public final class PeriodRecount implements AutoCloseable {
                         ids,
                         borders.wholeFromMs());
         };
+    }
+
+    /** An unmatched verdict is reported by the shard that owns its id when its wait ends. Gives how many it has dropped. */
+    private long dropFindingsOfOthers(Database database, long stampMs) {
+        if (archive.shard().handOvers().isEmpty()) {
+            return 0;
+        }
+        ShardShare.Keys own = archive.shard().keysAt(stampMs);
+        database.define(
+                "is_own",
+                DuckDBColumnType.BOOLEAN,
+                (ids, answers) -> {
+                    for (long row = 0; row < ids.rowCount(); row++) {
+                        CRC32C crc = new CRC32C();
+                        crc.update(ids.vector(0).getString(row).getBytes(UTF_8));
+                        answers.setBoolean(row, own.hold(crc.getValue()));
+                    }
+                },
+                DuckDBColumnType.VARCHAR);
+        String others = "FROM findings WHERE verdict_id IS NOT NULL AND NOT is_own(click_id)";
+        long dropped = database.number("SELECT count(*) " + others);
+        database.execute("DELETE " + others);
+        return dropped;
     }
 
     private void addChanges(Database database) {

@@ -42,7 +42,7 @@ final class ProvenArchive {
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
     private final Set<String> checked = new HashSet<>();
-    private final ShardShare shard;
+    private ShardShare shard;
     private final SortedMap<Long, Long> provenDigests = new TreeMap<>();
     private LongFunction<List<SegmentFiles>> manifest = _ -> List.of();
 
@@ -54,6 +54,14 @@ final class ProvenArchive {
     /** Takes a later state of the manifest. */
     void update(LongFunction<List<SegmentFiles>> later) {
         manifest = later;
+    }
+
+    void update(ShardShare later) {
+        shard = later;
+    }
+
+    ShardShare shard() {
+        return shard;
     }
 
     /** The segments that have a file of this kind and may hold stamps of the range, both ends included. */
@@ -143,12 +151,22 @@ final class ProvenArchive {
             }
         }
         for (SegmentFiles segment : of) {
+            shard.handOvers().forEach(handOver -> requireOnOneSide(segment, handOver));
             if (!Contents.claimedBy(segment).equals(held.get(segment.number()))) {
                 throw segment.broken(
                         "belongs to a segment that doesn't hold exactly the positions " + segment.firstPosition()
                                 + " to " + (segment.endPosition() - 1) + ", stamped " + segment.firstStampMs() + " to "
                                 + segment.lastStampMs());
             }
+        }
+    }
+
+    /** Otherwise both shards would count a row, or neither. */
+    private static void requireOnOneSide(SegmentFiles segment, HandOver handOver) {
+        boolean before = segment.endPosition() <= handOver.position() && segment.lastStampMs() < handOver.stampMs();
+        boolean after = segment.firstPosition() >= handOver.position() && segment.firstStampMs() >= handOver.stampMs();
+        if (!before && !after) {
+            throw segment.broken("lies on both sides of the hand-over to click-" + handOver.child());
         }
     }
 

@@ -71,7 +71,7 @@ final class RowDigests implements DuckDBScalarFunction {
             byte[] id = ids.getString(row).getBytes(UTF_8);
             CRC32C crc = new CRC32C();
             crc.update(id);
-            if (shard.holds(crc.getValue())) {
+            if (shard.keysAtPosition(positions.getLong(row)).hold(crc.getValue())) {
                 digests.setLong(row, (sums[row] + mix(CLICK_ID + code(id))) * (2 * positions.getLong(row) + 1));
             } else {
                 digests.setNull(row);

@@ -1,15 +1,84 @@
 package clickledger.recount;
 
-/** Which partitions belong to one shard: it is number {@code index} of {@code shards}. */
-public record ShardShare(int index, int shards) {
-    private static final int PARTITIONS = 512;
+import java.util.List;
+import java.util.Optional;
 
-    /** Whether the partition of this hash belongs here. A click's hash is the CRC-32C of its id. */
-    public boolean holds(long hash) {
-        return hash % PARTITIONS * shards / PARTITIONS == index;
+/**
+ * Which rows one shard stores and counts. A cluster begins with its partitions shared evenly among {@code firstShards}.
+ *
+ * @param handOvers those in a click shard's history, in order: its ancestors' up to its own birth, and then its own
+ * @param fromMs its archive's earlier rows are only evidence, since another shard stored them
+ */
+public record ShardShare(int index, int firstShards, List<HandOver> handOvers, long fromMs) {
+    private static final int PARTITIONS = 512;
+    private static final long KEYS_A_PARTITION = (1L << 32) / PARTITIONS;
+
+    /** Up to, but without, {@code end}. */
+    public record Keys(long from, long end) {
+        /** A click's hash is the CRC-32C of its id. */
+        boolean hold(long hash) {
+            long key = hash % PARTITIONS * KEYS_A_PARTITION + hash / PARTITIONS;
+            return key >= from && key < end;
+        }
+    }
+
+    public ShardShare(int index, int shards) {
+        this(index, shards, List.of());
+    }
+
+    public ShardShare(int index, int firstShards, List<HandOver> handOvers) {
+        this(
+                index,
+                firstShards,
+                handOvers,
+                handOvers.stream()
+                        .filter(birth -> birth.child() == index)
+                        .mapToLong(HandOver::stampMs)
+                        .findAny()
+                        .orElse(Long.MIN_VALUE));
+    }
+
+    /** The same as if it had stored its whole archive. */
+    public ShardShare withInherited() {
+        return new ShardShare(index, firstShards, handOvers, Long.MIN_VALUE);
     }
 
     public boolean holdsAdvertiser(long advertiserId) {
-        return holds(advertiserId % 1_000_003 * 618_041 % 1_000_003);
+        return lastKeys().hold(advertiserId % 1_000_003 * 618_041 % 1_000_003);
+    }
+
+    public Keys lastKeys() {
+        if (handOvers.isEmpty()) {
+            return new Keys(firstKeyOf(index), firstKeyOf(index + 1));
+        }
+        HandOver last = handOvers.getLast();
+        return last.child() == index
+                ? new Keys(last.borderKey(), last.endKey())
+                : new Keys(last.fromKey(), last.borderKey());
+    }
+
+    /** Those of the shard that stored the row at this position. */
+    Keys keysAtPosition(long position) {
+        for (HandOver next : handOvers) {
+            if (position < next.position()) {
+                return new Keys(next.fromKey(), next.endKey());
+            }
+        }
+        return lastKeys();
+    }
+
+    /** The same for a stamp. */
+    Keys keysAt(long stampMs) {
+        return handOverAfter(stampMs)
+                .map(next -> new Keys(next.fromKey(), next.endKey()))
+                .orElseGet(this::lastKeys);
+    }
+
+    Optional<HandOver> handOverAfter(long stampMs) {
+        return handOvers.stream().filter(next -> stampMs < next.stampMs()).findFirst();
+    }
+
+    private long firstKeyOf(int shard) {
+        return Math.ceilDiv(shard * PARTITIONS, firstShards) * KEYS_A_PARTITION;
     }
 }

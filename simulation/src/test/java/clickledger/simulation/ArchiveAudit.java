@@ -12,6 +12,7 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;
 import java.util.ArrayList;
@@ -29,13 +30,27 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
 
     /** The same, whatever the clients were told. */
     List<Truth> truths(long endMs) {
-        List<Truth> truths = new ArrayList<>();
-        for (ShardId shard : inspector.world().spec().initialMap().clickShards()) {
+        ShardMap map = inspector.world().shardMap();
+        List<List<ArchiveRows.Row>> histories = new ArrayList<>();
+        List<List<ArchiveRows.Row>> stored = new ArrayList<>();
+        for (ShardId shard : map.clickShards()) {
             List<ArchiveRows.Row> rows = rowsOf(shard, agreedManifest(shard, endMs));
-            checkCounters(shard, rows.size());
-            truths.add(Truth.of(inspector.world().spec().calendar(), rows));
+            int inherited = (int) map.ancestryOf(shard).firstPosition();
+            map.ancestryOf(shard)
+                    .birth()
+                    .ifPresent(birth -> inspector.checkEqual(
+                            rows.stream().limit(inherited).toList(),
+                            histories.get(birth.parent().index()).subList(0, inherited),
+                            ARCHIVE_IS_WHOLE,
+                            "what " + shard + " has inherited"));
+            histories.add(rows);
+            stored.add(rows.subList(inherited, rows.size()));
+            checkCounters(shard, rows.size() - inherited);
         }
-        return truths;
+        BillingCalendar calendar = inspector.world().spec().calendar();
+        return map.version() == 0
+                ? stored.stream().map(rows -> Truth.of(calendar, rows)).toList()
+                : Truth.ofAll(calendar, stored);
     }
 
     /** The same for one shard, whatever its replicas have counted. */

@@ -127,7 +127,8 @@ class ArchiveProtocolTest {
         long stampMs = inspector.ask(SHARD, segmentOfClicks()).stampMs();
         scheduler.runFor(30_000);
 
-        assertThat(inspector.ask(SHARD, WHOLE)).isEqualTo(new ArchiveManifest(List.of(), List.of(), stampMs, false));
+        assertThat(inspector.ask(SHARD, WHOLE))
+                .isEqualTo(new ArchiveManifest(List.of(), List.of(), stampMs, false, null));
     }
 
     @Test

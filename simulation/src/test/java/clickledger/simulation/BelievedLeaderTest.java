@@ -249,7 +249,8 @@ class BelievedLeaderTest {
                 (_, shards) ->
                         Interposer.around(Shards.class, (Shards) shards.apply(null), (method, arguments, call) -> {
                             if (method.equals("callLeader")
-                                    && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)
+                                    && arguments[1]
+                                            instanceof DeliverBatches(int source, List<DeltaBatch> batches, var _)
                                     && isWrong(context)) {
                                 arguments[1] = new DeliverBatches(
                                         source,

@@ -164,7 +164,7 @@ final class Faults {
         });
     }
 
-    private void strikeNear(Node where) {
+    void strikeNear(Node where) {
         if (!healed && !mix.isEmpty()) {
             scene = world.node(where.id());
             pick(mix).run();
@@ -216,7 +216,7 @@ final class Faults {
     }
 
     private void stickLoop() {
-        anyNode().stickLoop(pick(world.spec().initialMap().allShards()), random.nextInt(8000));
+        anyNode().stickLoop(pick(world.shards()), random.nextInt(8000));
     }
 
     private void changeLeader() {
@@ -242,7 +242,7 @@ final class Faults {
     }
 
     private void stepOfABackup() {
-        ShardId shard = pick(world.spec().initialMap().allShards());
+        ShardId shard = pick(world.shards());
         if (shard.kind() == ShardId.Kind.CLICK) {
             var _ = world.outside().callLeader(shard, new HoldBatches(random.nextInt(5000)), 1000);
         }

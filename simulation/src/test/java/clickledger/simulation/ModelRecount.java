@@ -18,7 +18,9 @@ import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.WindowKey;
 import clickledger.core.mending.Judged;
+import clickledger.core.model.Ancestry;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Birth;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -108,8 +110,11 @@ final class ModelRecount implements World.NodeService {
         for (ArchivedSegment segment : manifest.segments()) {
             rows.addAll(archive.of(segment, disk.files()));
         }
+        Ancestry ancestry = manifest.ancestryOf(shard);
+        long bornMs = ancestry.birth().map(Birth::stampMs).orElse(0L);
+        List<Birth> births = ancestry.before(calendar.cutMs(period)).births();
         List<Change> changes = Truth.of(calendar, rows).changes().stream()
-                .filter(change -> change.billingPeriod() == period)
+                .filter(change -> change.billingPeriod() == period && change.stampMs() >= bornMs)
                 .toList();
         ModelDigests digests = new ModelDigests(calendar, period);
         rows.forEach(row -> digests.add(row.item(), row.stampMs()));
@@ -134,7 +139,8 @@ final class ModelRecount implements World.NodeService {
                                         + segment.digest().verdicts())
                                 .sum(),
                         carried(shard, node, period, changes),
-                        digests.judged()));
+                        digests.judged(),
+                        births.isEmpty() ? null : births));
     }
 
     /** A stand-in for the old rows, whose bytes differ from node to node as DuckDB's may. */

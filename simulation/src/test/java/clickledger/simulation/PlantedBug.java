@@ -142,7 +142,8 @@ public enum PlantedBug {
                         request instanceof DeliverBatches delivery
                                 ? new DeliverBatches(
                                         delivery.source(),
-                                        delivery.batches().stream().map(change).toList())
+                                        delivery.batches().stream().map(change).toList(),
+                                        delivery.children())
                                 : request));
     }
 

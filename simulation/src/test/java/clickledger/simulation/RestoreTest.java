@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +44,7 @@ class RestoreTest {
         List<Outcome> outcomes = Runs.all(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
                 seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
-                seed -> new Run(seed).run());
+                seed -> new Run(seed, false).run());
         int misfits = outcomes.stream().mapToInt(Outcome::misfits).sum();
         int powerCuts = outcomes.stream().mapToInt(Outcome::powerCuts).sum();
         int pruned = outcomes.stream().mapToInt(Outcome::pruned).sum();
@@ -53,6 +54,17 @@ class RestoreTest {
         assertThat(misfits).as("leader changes spoil some holds").isPositive();
         assertThat(powerCuts).isPositive();
         assertThat(pruned).isPositive();
+    }
+
+    @Test
+    void soDoesOneOfAClusterThatIsGrowingAndThatClusterGrowsFurther() {
+        List<Outcome> outcomes = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SCHEDULES, 8))
+                        .boxed()
+                        .toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new Run(seed, true).run());
+        assertThat(outcomes).anyMatch(outcome -> outcome.births() > 0);
     }
 
     @Test
@@ -97,10 +109,11 @@ class RestoreTest {
         assertThat(new BackupAudit(disk).lacking()).isEmpty();
     }
 
-    private record Outcome(int misfits, int powerCuts, int pruned) {}
+    private record Outcome(int misfits, int powerCuts, int pruned, int births) {}
 
     private static final class Run {
         private final long seed;
+        private final boolean grows;
         private final Schedule old;
         private final Scheduler scheduler;
         private final SplittableRandom random;
@@ -114,7 +127,8 @@ class RestoreTest {
         private int misfits;
         private int powerCuts;
 
-        Run(long seed) {
+        Run(long seed, boolean grows) {
+            this.grows = grows;
             this.seed = seed;
             old = new Schedule(seed);
             scheduler = old.world().scheduler();
@@ -127,13 +141,16 @@ class RestoreTest {
         Outcome run() {
             try {
                 old.faults().start();
+                if (grows) {
+                    new GrowthOperator(old.world()).start();
+                }
                 for (int backups = 1 + random.nextInt(3); backups > 0; backups--) {
                     old.work(20, DAYS);
                     backUpUntilItSucceeds();
                 }
                 List<String> left = folder.snapshots();
-                restore(left.get(random.nextInt(left.size())));
-                return new Outcome(misfits, powerCuts, confirmedBefore.size() - left.size());
+                int births = restore(left.get(random.nextInt(left.size())));
+                return new Outcome(misfits, powerCuts, confirmedBefore.size() - left.size(), births);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -184,24 +201,30 @@ class RestoreTest {
             scheduler.check(surplus.isEmpty(), Invariant.BACKUP_IS_WHOLE, () -> "no snapshot needs " + surplus);
         }
 
-        private void restore(String name) throws IOException {
+        /** Gives how many shards had been born by the snapshot. */
+        private int restore(String name) throws IOException {
             Restore restore = Restore.of(folder, name, Map.of());
             long throughMs = restore.snapshot().completeThroughMs();
-            Schedule restored = new Schedule(seed);
+            Schedule restored = new Schedule(
+                    seed, Setup.draw(seed).withSpec(restore.snapshot().spec()), UnaryOperator.identity());
             restored.world().restore(restore);
             restored.continueFrom(old, throughMs, confirmedBefore.get(name));
             accept(restored.world(), new Gap.Accept(throughMs, "test"));
             accept(restored.world(), new TokenRequests.AcceptRestored("test"));
+            if (grows) {
+                GrowthOperator operator = new GrowthOperator(restored.world());
+                operator.want(1);
+                operator.awaitEnd();
+            }
             restored.run();
+            return restore.snapshot().shardMap().version();
         }
+    }
 
-        private static void accept(World world, Request<?> acceptance) {
-            var _ = world.outside()
-                    .callLeader(ShardId.CONTROL, acceptance, 2000)
-                    .exceptionally(_ -> {
-                        world.scheduler().after(500, () -> accept(world, acceptance));
-                        return null;
-                    });
-        }
+    static void accept(World world, Request<?> acceptance) {
+        var _ = world.outside().callLeader(ShardId.CONTROL, acceptance, 2000).exceptionally(_ -> {
+            world.scheduler().after(500, () -> accept(world, acceptance));
+            return null;
+        });
     }
 }

@@ -18,7 +18,7 @@ record RuleAudit(Inspector inspector) {
                 null, null, null, inspector.world().spec().createdAtMs() - 2 * BillingCalendar.DAY_MS, endMs);
         Amounts owed = Truth.sum(
                 truths.stream().flatMap(truth -> truth.changes().stream()).toList());
-        for (ShardId shard : inspector.world().spec().initialMap().clickShards()) {
+        for (ShardId shard : inspector.world().shardMap().clickShards()) {
             for (Member member : inspector.world().group(shard).members()) {
                 inspector.askAsLeader(member, new HoldBatches(0));
                 Amounts found = inspector

@@ -73,6 +73,22 @@ final class Schedule {
         return faults;
     }
 
+    Writers writers() {
+        return writers;
+    }
+
+    Readers readers() {
+        return readers;
+    }
+
+    Timekeeper time() {
+        return time;
+    }
+
+    List<Truth> truths(long endMs) {
+        return new ArchiveAudit(inspector, archive, writers).truths(endMs);
+    }
+
     Confirmed confirmed() {
         return new Confirmed(writers.confirmed.size(), tokens.confirmed());
     }

@@ -9,6 +9,7 @@ import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
 import clickledger.core.ledger.InvoiceReads.ListLines;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
@@ -56,10 +57,12 @@ final class SealAudit {
         expect(List.of(seal.clicks(), seal.costMicros()), List.of(total.clicks(), total.costMicros()), seal, "total");
         expect(seal.previousHash(), previousHash, seal, "previous hash");
         previousHash = seal.hash();
-        List<Long> cuts = truths.stream()
-                .map(truth -> truth.rows().stream()
-                        .filter(row -> row.stampMs() < seal.cutMs())
-                        .count())
+        ShardMap map = inspector.world().shardMap().before(seal.cutMs());
+        List<Long> cuts = map.clickShards().stream()
+                .map(shard -> map.ancestryOf(shard).firstPosition()
+                        + truths.get(shard.index()).rows().stream()
+                                .filter(row -> row.stampMs() < seal.cutMs())
+                                .count())
                 .toList();
         expect(
                 seal.archives().values().stream()
@@ -72,7 +75,7 @@ final class SealAudit {
     }
 
     void checkCarried(Seal seal) {
-        spec.initialMap().clickShards().forEach(shard -> checkCarried(seal, shard));
+        seal.archives().shards(ShardId.Kind.CLICK).forEach(shard -> checkCarried(seal, shard));
     }
 
     /** One node wrote them, and no other could write the same bytes again. */

@@ -78,6 +78,10 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
                 16);
     }
 
+    Setup withSpec(ClusterSpec other) {
+        return new Setup(other, nodes, miscounting, clickIds);
+    }
+
     Replica.Factory replicas() {
         return miscounting ? PlantedBug.DELTAS_COUNT_TWICE.in(soundReplicas()) : soundReplicas();
     }

@@ -91,7 +91,7 @@ final class SimulatedBackupSource implements BackupSource {
     @Override
     public void hold(Duration time) {
         repeated(() -> Futures.each(
-                spec().initialMap().clickShards(),
+                schedule.world().shardMap().clickShards(),
                 shard -> shards.callLeader(shard, new HoldBatches(time.toMillis()), TIMEOUT_MS)));
     }
 

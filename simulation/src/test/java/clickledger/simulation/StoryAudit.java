@@ -18,6 +18,8 @@ record StoryAudit(Inspector inspector) {
     static final int STORIES_A_SHARD = 4;
 
     void run(List<Truth> truths, long endMs, int storiesAShard) {
+        List<Change> all =
+                truths.stream().flatMap(truth -> truth.changes().stream()).toList();
         for (int shard = 0; shard < truths.size(); shard++) {
             List<Change> changes = truths.get(shard).changes();
             List<Change> clicks = changes.stream()
@@ -26,7 +28,7 @@ record StoryAudit(Inspector inspector) {
                     .limit(storiesAShard)
                     .toList();
             for (Change clicked : clicks) {
-                check(ShardId.click(shard), clicked, changes);
+                check(inspector.world().shardMap().clickShardOf(clicked.click().clickId()), clicked, all);
             }
         }
     }

@@ -10,10 +10,13 @@ import clickledger.testkit.CountingModel.Change;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What the simple model of the rules makes of one click shard's archived rows. */
 record Truth(List<Judged> rows, List<Change> changes) {
@@ -28,13 +31,42 @@ record Truth(List<Judged> rows, List<Change> changes) {
     static Truth of(BillingCalendar calendar, List<ArchiveRows.Row> rows) {
         CountingModel model = new CountingModel(calendar);
         List<Judged> judged = new ArrayList<>();
-        for (ArchiveRows.Row row : rows) {
-            ItemStatus status = row.item() instanceof Attempt attempt
-                    ? model.add(attempt, row.stampMs())
-                    : model.add((Verdict) row.item(), row.stampMs());
-            judged.add(new Judged(row.item(), row.stampMs(), status));
-        }
+        rows.forEach(row -> judged.add(judge(model, row)));
         return new Truth(judged, model.changes());
+    }
+
+    /** Takes the rows that each shard stored, and judges them all as one shard would have. So it knows nothing of what is inherited. */
+    static List<Truth> ofAll(BillingCalendar calendar, List<List<ArchiveRows.Row>> stored) {
+        record Placed(int shard, ArchiveRows.Row row) {}
+        List<Truth> truths = Stream.generate(() -> new Truth(new ArrayList<>(), new ArrayList<>()))
+                .limit(stored.size())
+                .toList();
+        CountingModel model = new CountingModel(calendar);
+        IntStream.range(0, stored.size())
+                .boxed()
+                .flatMap(shard -> stored.get(shard).stream().map(row -> new Placed(shard, row)))
+                .sorted(Comparator.comparingLong(placed -> placed.row().stampMs()))
+                .forEach(placed -> truths.get(placed.shard()).add(model, placed.row()));
+        return truths;
+    }
+
+    static Truth joined(List<Truth> truths) {
+        return new Truth(
+                truths.stream().flatMap(truth -> truth.rows().stream()).toList(),
+                truths.stream().flatMap(truth -> truth.changes().stream()).toList());
+    }
+
+    private void add(CountingModel model, ArchiveRows.Row row) {
+        int before = model.changes().size();
+        rows.add(judge(model, row));
+        changes.addAll(model.changes().subList(before, model.changes().size()));
+    }
+
+    private static Judged judge(CountingModel model, ArchiveRows.Row row) {
+        ItemStatus status = row.item() instanceof Attempt attempt
+                ? model.add(attempt, row.stampMs())
+                : model.add((Verdict) row.item(), row.stampMs());
+        return new Judged(row.item(), row.stampMs(), status);
     }
 
     static Amounts delta(Change change) {

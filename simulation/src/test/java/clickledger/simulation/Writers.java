@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -10,6 +11,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.ShardMap;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -40,9 +42,11 @@ final class Writers {
     private final World world;
     private final Map<ShardId, Long> lastStampsMs = new HashMap<>();
     private int unanswered;
+    private ShardMap map;
 
     Writers(World world) {
         this.world = world;
+        map = world.spec().initialMap();
     }
 
     boolean allAnswered() {
@@ -50,16 +54,26 @@ final class Writers {
     }
 
     void sendAttempts(List<Attempt> attempts) {
-        byShard(attempts, Attempt::clickId).forEach((shard, items) -> {
-            unanswered++;
-            deliver(shard, items, this::numbered, some -> new StoreAttempts(AttemptRows.pack(some), some.size()));
-        });
+        send(attempts, this::numbered, some -> new StoreAttempts(AttemptRows.pack(some), some.size()));
     }
 
     void sendVerdicts(List<Verdict> verdicts) {
-        byShard(verdicts, Verdict::clickId).forEach((shard, items) -> {
+        send(verdicts, this::numbered, StoreVerdicts::new);
+    }
+
+    private <T> void send(List<T> all, Function<T, T> number, Function<List<T>, Request<Stored>> request) {
+        byShard(all).forEach((shard, items) -> {
             unanswered++;
-            deliver(shard, items, this::numbered, StoreVerdicts::new);
+            deliver(shard, items, number, request);
+        });
+    }
+
+    /** They hear of a new shard only by being refused, so their map is as stale as any can be. */
+    private void followMove(ShardId shard, Runnable again) {
+        world.outside().callLeader(shard, new HandOver.ReadBirths(), TIMEOUT_MS).whenComplete((told, _) -> {
+            map = map.with(world.shardMap().births()).with(told == null ? List.of() : told.births());
+            unanswered--;
+            again.run();
         });
     }
 
@@ -97,6 +111,10 @@ final class Writers {
             }
             if (Refusal.of(failure).code() != Refusal.Code.UNKNOWN) {
                 certainlyNotStored.addAll(delivery);
+            }
+            if (Refusal.of(failure).code() == Refusal.Code.MOVED) {
+                followMove(shard, () -> send(items, number, request));
+                return;
             }
             int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
             world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
@@ -146,10 +164,11 @@ final class Writers {
                 of.rulesVersion());
     }
 
-    private <T> Map<ShardId, List<T>> byShard(List<T> items, Function<T, String> clickId) {
+    private <T> Map<ShardId, List<T>> byShard(List<T> items) {
         return items.stream()
                 .collect(groupingBy(
-                        item -> world.spec().initialMap().clickShardOf(clickId.apply(item)),
+                        item -> map.clickShardOf(
+                                item instanceof Attempt attempt ? attempt.clickId() : ((Verdict) item).clickId()),
                         LinkedHashMap::new,
                         toList()));
     }

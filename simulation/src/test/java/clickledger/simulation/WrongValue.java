@@ -201,7 +201,7 @@ enum WrongValue {
                 "shards",
                 (Shards shards) -> Interposer.around(Shards.class, shards, (method, arguments, call) -> {
                     if (method.equals("callLeader")
-                            && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)) {
+                            && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches, var _)) {
                         arguments[1] = new DeliverBatches(
                                 source,
                                 batches.stream()

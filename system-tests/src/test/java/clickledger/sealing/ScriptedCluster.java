@@ -109,7 +109,16 @@ class ScriptedCluster implements ReplicaContext, Shards {
                         0,
                         0,
                         new Seal.ArchiveCut(
-                                5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of(), 0L, 7L, List.of(), null)));
+                                5,
+                                1,
+                                "f",
+                                List.of(new Seal.Segments(0, 0)),
+                                List.of(),
+                                0L,
+                                7L,
+                                List.of(),
+                                null,
+                                null)));
             case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));
             case Sealing.SumPartitions _ -> new Sealing.PartitionSums(adjustments, partition(billed));
@@ -130,7 +139,8 @@ class ScriptedCluster implements ReplicaContext, Shards {
                         List.of(new ArchivedSegment(0, 5, 0, 0, null, null, new RowsDigest(7, 0))),
                         List.of(),
                         Long.MAX_VALUE,
-                        false);
+                        false,
+                        null);
             default -> throw new AssertionError(request);
         };
     }

@@ -1,9 +1,13 @@
 package clickledger.cluster.backup;
 
 import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
@@ -41,12 +45,15 @@ public final class Backup {
     private final Consumer<String> progress;
     private final ClusterSpec spec;
     private final Map<ShardId, ShardBackup> shards = new HashMap<>();
+    private ShardMap map;
+    private boolean rechecks;
 
     public Backup(BackupSource source, BackupFolder folder, Consumer<String> progress) {
         this.source = source;
         this.folder = folder;
         this.progress = progress;
         spec = source.spec();
+        map = spec.initialMap();
     }
 
     /** With {@code recheck} it reads all the files that the folder has already, and otherwise a share. It fetches the damaged ones again. */
@@ -54,7 +61,7 @@ public final class Backup {
         prepare(recheck);
         boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
         folder.makeRoom(keep);
-        source.forEach(spec.initialMap().allShards(), shard -> {
+        source.forEach(map.allShards(), shard -> {
             Optional<Checkpoint> existing = checkpoint(shard, 0);
             existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
             progress.accept("copied " + shard + " as of its last checkpoint");
@@ -86,7 +93,7 @@ public final class Backup {
 
     /** After the snapshot, so that it delays none. */
     private void scrub(Snapshot snapshot, boolean readsShare) {
-        source.forEach(spec.initialMap().allShards(), shard -> {
+        source.forEach(map.allShards(), shard -> {
             ShardBackup backup = Objects.requireNonNull(shards.get(shard));
             long before = backup.copiedFiles();
             try {
@@ -115,9 +122,9 @@ public final class Backup {
     private void prepare(boolean recheck) throws IOException {
         String sound = folder.newestSound().orElse(null);
         Snapshot last = sound == null ? null : folder.read(sound);
-        for (ShardId shard : spec.initialMap().allShards()) {
-            shards.put(shard, new ShardBackup(source, folder.files(shard), recheck));
-        }
+        rechecks = recheck;
+        cover(map);
+        checkpoint(ShardId.CONTROL, 0).ifPresent(this::coverMapOf);
         if (!folder.snapshots().isEmpty()) {
             try {
                 requireToContinue(last == null ? folder.history() : History.of(last));
@@ -126,9 +133,21 @@ public final class Backup {
             }
         }
         if (last != null && !recheck) {
-            for (ShardId shard : spec.initialMap().allShards()) {
+            for (ShardId shard : last.shardMap().allShards()) {
                 Objects.requireNonNull(shards.get(shard)).buildOn(last.of(shard), Long.parseLong(folder.newest()));
             }
+        }
+    }
+
+    private void coverMapOf(Checkpoint control) {
+        ControlSnapshot.savedBy(RosterKeeper.NAME, control)
+                .ifPresent(roster -> cover(Wire.decode(roster, Roster.class).shardMap(spec)));
+    }
+
+    private void cover(ShardMap current) {
+        map = current;
+        for (ShardId shard : map.allShards()) {
+            shards.computeIfAbsent(shard, _ -> new ShardBackup(source, folder.files(shard), rechecks));
         }
     }
 
@@ -137,20 +156,24 @@ public final class Backup {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
         Function<ShardId, ShardBackup> files = shard -> Objects.requireNonNull(shards.get(shard));
-        history.lackedBy(source, spec.initialMap().allShards(), this::takeCheckpoint, files)
-                .ifPresent(lack -> {
-                    throw new ConfigException(
-                            "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
-                                    + lack
-                                    + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
-                                    + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
-                });
+        if (!history.fitsIn(map)) {
+            coverMapOf(takeCheckpoint(ShardId.CONTROL));
+        }
+        history.lackedBy(source, map, this::takeCheckpoint, files).ifPresent(lack -> {
+            throw new ConfigException(
+                    "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
+                            + lack
+                            + ". It was founded anew, put back, or went on without lost disks, so the folder may hold the only copy"
+                            + " of what it lacks. Nothing was changed. Keep the folder, and back this cluster up into a new one");
+        });
     }
 
     private Snapshot fittingSnapshot() throws IOException {
+        int firstVersion = map.version();
         for (int round = 1; ; round++) {
             Map<ShardId, Checkpoint> taken = new ConcurrentHashMap<>();
             Checkpoint controlBefore = takeCheckpoint(ShardId.CONTROL);
+            coverMapOf(controlBefore);
             Optional<String> problem;
             long askedAtMs;
             try {
@@ -163,8 +186,8 @@ public final class Backup {
             problem = problem.or(() -> takeControl(controlBefore, taken));
             if (problem.isEmpty()) {
                 Snapshot snapshot = new Snapshot(
-                        spec,
-                        spec.initialMap().allShards().stream().map(taken::get).toList(),
+                        spec.grownTo(map),
+                        map.allShards().stream().map(taken::get).toList(),
                         spec.manualClock() ? 0 : source.leaptMs(),
                         askedAtMs);
                 problem = snapshot.misfit().or(() -> unsealedLoss(snapshot));
@@ -172,7 +195,8 @@ public final class Backup {
                     return snapshot;
                 }
             }
-            if (round == MAX_ROUNDS) {
+            // Each new shard may have spoilt a round.
+            if (round >= MAX_ROUNDS + map.version() - firstVersion) {
                 throw new IOException("gave up after " + round + " rounds: " + problem.get());
             }
             progress.accept("starting the last round again: " + problem.get());
@@ -181,7 +205,7 @@ public final class Backup {
 
     /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
     private Optional<String> takeAll(ShardId.Kind kind, Map<ShardId, Checkpoint> taken) {
-        return source.forEach(spec.initialMap().shards(kind), shard -> takeOne(shard, taken)).stream()
+        return source.forEach(map.shards(kind), shard -> takeOne(shard, taken)).stream()
                 .flatMap(Optional::stream)
                 .findFirst();
     }

@@ -317,9 +317,12 @@ public record BackupFolder(BlobStore store) {
                 .orElse(null);
         if (snapshot != null) {
             for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
-                files(shard.getKey())
-                        .deleteUnless(
-                                shard.getValue(), snapshot.of(shard.getKey()).files());
+                if (snapshot.shardMap().has(shard.getKey())) {
+                    files(shard.getKey())
+                            .deleteUnless(
+                                    shard.getValue(),
+                                    snapshot.of(shard.getKey()).files());
+                }
             }
         }
         store.delete(file);

@@ -10,6 +10,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -86,15 +87,25 @@ record History(
                 ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)));
     }
 
+    boolean fitsIn(ShardMap map) {
+        return !stored.has(map.nextClickShard());
+    }
+
     /** What a cluster with this id lacks of it. Only a leader's word counts against it, since a replica may lag. */
     Optional<String> lackedBy(
             BackupSource source,
-            List<ShardId> shards,
+            ShardMap map,
             Function<ShardId, Checkpoint> takeCheckpoint,
             Function<ShardId, ShardBackup> files) {
         if (seal != null && !source.sealHash(seal.period()).equals(Optional.of(seal.hash()))) {
             return Optional.of("it lacks the seal " + seal.hash() + " of " + BillingCalendar.name(seal.period()));
         }
+        if (!fitsIn(map)) {
+            return Optional.of("it lacks " + map.nextClickShard());
+        }
+        List<ShardId> shards = map.allShards().stream()
+                .filter(shard -> shard.kind() != ShardId.Kind.CLICK || stored.has(shard))
+                .toList();
         return first(source.forEach(shards, shard -> shortfall(source, shard, indexes.get(shards.indexOf(shard)))))
                 .or(() -> first(
                         source.forEach(shards, shard -> missing(source, shard, takeCheckpoint, files.apply(shard)))));

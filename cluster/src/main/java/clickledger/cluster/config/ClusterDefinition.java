@@ -133,7 +133,8 @@ public record ClusterDefinition(
                 old.ledgerShards(),
                 old.salting(),
                 old.hashKey(),
-                old.segmentRows());
+                old.segmentRows(),
+                old.births());
         return new ClusterDefinition(
                 same,
                 replicas,

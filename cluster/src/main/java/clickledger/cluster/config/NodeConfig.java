@@ -1,6 +1,8 @@
 package clickledger.cluster.config;
 
+import clickledger.cluster.machine.Disk;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.Durable;
 import com.sun.management.OperatingSystemMXBean;
@@ -11,7 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One node's configuration folder: the cluster's definition and the node's own settings. It is kept apart from the
@@ -148,5 +152,14 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     public InetSocketAddress listenAddress(Setting<InetSocketAddress> setting) {
         InetSocketAddress address = settings.get(setting);
         return new InetSocketAddress(address.getHostString(), address.getPort());
+    }
+
+    /** The shards of which its data disk may have something. One that was born later shows by its folder, whatever the node has heard. */
+    public List<ShardId> shardsOn(Disk data) throws IOException {
+        return Stream.concat(
+                        spec().initialMap().allShards().stream(),
+                        data.list("").stream().flatMap(name -> ShardId.clickNamed(name).stream()))
+                .distinct()
+                .toList();
     }
 }

@@ -95,7 +95,7 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     }
 
     /** The same, for a store that is not the replica's folder. So this node may be the preferred one. */
-    private CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
+    CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
         CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
         Stream<Integer> self = Stream.of(preferredNode).filter(node -> node == services.self());
         for (int node : Stream.concat(self, sources().stream())

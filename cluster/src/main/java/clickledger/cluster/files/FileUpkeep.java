@@ -44,6 +44,7 @@ public final class FileUpkeep {
     private final FileCopier copier;
     private final ScrubRecord record;
     private final RepairQueue repairs;
+    private final Inheritance inheritance;
     private final FetchPace fetchPace = new FetchPace();
     private final Map<FileRef, CompletableFuture<OptionalLong>> secondChecksums = new HashMap<>();
     private CompletableFuture<OptionalLong> lastReading = CompletableFuture.completedFuture(OptionalLong.empty());
@@ -55,6 +56,7 @@ public final class FileUpkeep {
         this.owner = owner;
         run = new RunScope(services.loop(), files, store, owner::hasEnded);
         copier = copierAt(services.copyPace());
+        inheritance = new Inheritance(run, copier);
         record = new ScrubRecord(run);
         repairs = new RepairQueue(run, new ByOtherReplicas(), record);
     }
@@ -97,6 +99,10 @@ public final class FileUpkeep {
                     return lastReading;
                 }))
                 .orElseGet(() -> CompletableFuture.completedFuture(OptionalLong.empty()));
+    }
+
+    public Inheritance inheritance() {
+        return inheritance;
     }
 
     /** After the run's end. Completes once nothing of this touches the folder any more. */

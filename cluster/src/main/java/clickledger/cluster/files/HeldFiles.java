@@ -68,10 +68,9 @@ public final class HeldFiles {
 
     private void deleteUnlessNeeded(String name) {
         List<List<FileRef>> lists = held;
-        boolean needed = !lists.isEmpty()
-                && Stream.concat(lists.stream(), Stream.of(folder.listedFiles()))
-                        .flatMap(List::stream)
-                        .anyMatch(file -> file.name().equals(name));
+        boolean needed = Stream.concat(lists.stream(), Stream.of(folder.listedFiles()))
+                .flatMap(List::stream)
+                .anyMatch(file -> file.name().equals(name));
         if (!needed) {
             try {
                 files.delete(name);

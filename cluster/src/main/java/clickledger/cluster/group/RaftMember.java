@@ -78,6 +78,7 @@ public final class RaftMember {
     private long fedIndex = -1;
     private long releasedIndex;
     private long trimmedAwayIndex = -1;
+    private long unappliableIndex = -1;
 
     /** The weight of each write that is not durable yet, and their sum. */
     private final ArrayDeque<Long> unsynced = new ArrayDeque<>();
@@ -208,7 +209,13 @@ public final class RaftMember {
 
     /** The oldest checkpoint from which the replica could follow the log; -1 if it needs none. */
     public long neededCheckpointIndex() {
-        return trimmedAwayIndex > log().commitIndex() ? trimmedAwayIndex : log().baseIndex();
+        return Math.max(
+                unappliableIndex, trimmedAwayIndex > log().commitIndex() ? trimmedAwayIndex : log().baseIndex());
+    }
+
+    /** Says that the replica can't apply this entry, since the files that it names are gone. */
+    public void needCheckpoint(long index) {
+        unappliableIndex = index;
     }
 
     public void setFitness(Fitness now, long backlogLimitBytes) {
@@ -240,6 +247,11 @@ public final class RaftMember {
         acknowledgedIndex = -1;
         trimmedAwayIndex = -1;
         step(() -> raft.abandon(next));
+    }
+
+    /** See {@link Raft#found}. */
+    public void found(List<MemberId> voters) {
+        step(() -> raft.found(voters));
     }
 
     /** See {@link Raft#impose}. */

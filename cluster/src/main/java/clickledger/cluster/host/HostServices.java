@@ -13,6 +13,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.Map;
@@ -47,6 +48,10 @@ record HostServices(
 
     Pacer catchUpPace() {
         return files.copyPace();
+    }
+
+    ShardMap shardMap() {
+        return peers.directory().shardMap().orElseGet(config.spec()::initialMap);
     }
 
     int self() {

@@ -7,6 +7,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
@@ -43,6 +44,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     @Override
     public ClusterSpec spec() {
         return services.config().spec();
+    }
+
+    @Override
+    public ShardMap shardMap() {
+        return services.shardMap();
     }
 
     @Override
@@ -136,6 +142,25 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
 
         return instance.loop.adopt(
                 Steps.done().thenComposeAsync(_ -> instance.upkeep.fetch(node, file, mayStore), services.loop()));
+    }
+
+    @Override
+    public CompletableFuture<Done> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
+        return instance.loop.adopt(Steps.done()
+                .thenComposeAsync(_ -> instance.upkeep.inheritance().take(parent, files, urgent), services.loop()));
+    }
+
+    @Override
+    public CompletableFuture<Done> skipToCheckpoint(long index) {
+        return instance.loop.adopt(Steps.done()
+                .thenComposeAsync(_ -> instance.upkeep.inheritance().isOvertaken(index), services.loop())
+                .thenApply(overtaken -> {
+                    if (overtaken) {
+                        instance.member.needCheckpoint(index);
+                        instance.needsCheckpoint();
+                    }
+                    return Done.DONE;
+                }));
     }
 
     @Override

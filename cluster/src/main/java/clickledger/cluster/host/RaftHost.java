@@ -8,6 +8,7 @@ import clickledger.cluster.files.DiskSpace;
 import clickledger.cluster.files.FileServices;
 import clickledger.cluster.files.FileSource;
 import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.group.FoundGroup;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.RaftNetwork;
@@ -99,7 +100,7 @@ public final class RaftHost implements ReplicaHost {
         MendHistory mends = new MendHistory(machine);
         Quarantine quarantine =
                 new Quarantine(machine, shards, peers.directory(), new HostedReplicas(factories, mends));
-        for (ShardId shard : config.spec().initialMap().allShards()) {
+        for (ShardId shard : config.shardsOn(machine.data())) {
             quarantine.recover(shard);
         }
         HostServices services = new HostServices(
@@ -174,6 +175,8 @@ public final class RaftHost implements ReplicaHost {
                                 .filter(keeper -> !unsettled.contains(keeper.shard))
                                 .flatMap(keeper -> keeper.report().stream())
                                 .map(laggards::correct))
+                // The node is no less ready for a shard that owns nothing yet.
+                .filter(report -> report.serving() || services.shardMap().has(report.shard()))
                 .toList();
     }
 
@@ -229,6 +232,8 @@ public final class RaftHost implements ReplicaHost {
             loop.execute(() -> keep(invite.shard(), true).ifPresent(keeper -> keeper.on(new Event.Invited())));
             return Steps.done();
         });
+        services.transport()
+                .serve(FoundGroup.class, (_, found) -> CompletableFuture.supplyAsync(() -> found(found), loop));
         services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
     }
 
@@ -279,6 +284,14 @@ public final class RaftHost implements ReplicaHost {
             Futures.orLog(diskJudged.thenRun(() -> keeper.on(new Event.Start())));
         }
         return Optional.ofNullable(keepers.get(shard));
+    }
+
+    private FoundGroup.Founder found(FoundGroup request) {
+        keep(request.shard(), true).ifPresent(keeper -> keeper.on(new Event.Invited()));
+        RaftMember member =
+                member(request.shard()).orElseThrow(() -> ReplicaInstance.catchingUp(request.shard(), services.self()));
+        member.found(request.voters());
+        return new FoundGroup.Founder(member.self());
     }
 
     /** A node that has lost both its disk and its marks learns here of the replicas that it should have. */

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,7 +188,11 @@ public final class DiskIdentity {
             label.settled().write(machine.data());
         }
         List<ShardId> expected = new ArrayList<>();
-        for (ShardId shard : config.spec().initialMap().allShards()) {
+        // A lost log of a shard that was born later shows only in the marks, and the others may need this node's word
+        // for it.
+        for (ShardId shard : Stream.concat(config.shardsOn(machine.data()).stream(), marks.clickShards().stream())
+                .distinct()
+                .toList()) {
             if (stored(shard).isExpected()) {
                 expected.add(shard);
             }

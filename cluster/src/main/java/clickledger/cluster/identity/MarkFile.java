@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,14 @@ public final class MarkFile implements Closeable {
         return slots.values().stream()
                 .map(slot -> slot.note)
                 .filter(note -> note.key().shard().equals(name))
+                .toList();
+    }
+
+    synchronized List<ShardId> clickShards() {
+        return slots.values().stream()
+                .flatMap(slot -> ShardId.clickNamed(slot.note.key().shard()).stream())
+                .distinct()
+                .sorted(Comparator.comparingInt(ShardId::index))
                 .toList();
     }
 

@@ -6,6 +6,8 @@ import clickledger.cluster.config.Placement;
 import clickledger.core.io.Format;
 import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastId the highest node id given out; ids are never used twice
  * @param formatVersion the newest that any node may write. It rises when an operator finishes an upgrade
  * @param sizing null until the nodes or replicas first change in format version 2
+ * @param growth null until more click shards are first asked for
  */
 @Format("roster")
 public record Roster(
@@ -31,9 +34,22 @@ public record Roster(
         List<Seat> seats,
         List<Target> targets,
         @Since(1) int formatVersion,
-        @Since(2) @Nullable Sizing sizing) {
+        @Since(2) @Nullable Sizing sizing,
+        @Since(3) @Nullable Growth growth) {
     public Roster {
         formatVersion = Math.max(1, formatVersion);
+    }
+
+    /** Of a cluster that has never grown. */
+    public Roster(
+            long version,
+            int replicas,
+            int lastId,
+            List<Seat> seats,
+            List<Target> targets,
+            int formatVersion,
+            @Nullable Sizing sizing) {
+        this(version, replicas, lastId, seats, targets, formatVersion, sizing, null);
     }
 
     /** All that a new node knows until it hears from the others. */
@@ -55,6 +71,7 @@ public record Roster(
 
     public static Roster founding(ClusterDefinition definition) {
         Placement placement = definition.placement();
+        ShardMap map = definition.spec().initialMap();
         return new Roster(
                 0,
                 definition.replicas(),
@@ -62,11 +79,25 @@ public record Roster(
                 definition.founders().stream()
                         .map(member -> new Seat(member, Duty.ACTIVE))
                         .toList(),
-                definition.spec().initialMap().allShards().stream()
+                map.allShards().stream()
                         .map(shard -> new Target(shard, placement.nodes(shard)))
                         .toList(),
                 definition.formatVersion(),
-                null);
+                null,
+                map.version() == 0 ? null : Growth.NONE.finishedWith(map));
+    }
+
+    public ShardMap shardMap(ClusterSpec spec) {
+        return spec.initialMap().with(growthOrNone().births());
+    }
+
+    public Growth growthOrNone() {
+        return growth == null ? Growth.NONE : growth;
+    }
+
+    /** The next version. */
+    Roster with(Growth other, List<Target> placed) {
+        return new Roster(version + 1, replicas, lastId, seats, placed, formatVersion, sizing, other);
     }
 
     public List<Member> members() {
@@ -82,11 +113,12 @@ public record Roster(
     Roster withFirstSizing(boolean chosen) {
         return sizing != null
                 ? this
-                : new Roster(version, replicas, lastId, seats, targets, formatVersion, Sizing.at(replicas, chosen));
+                : new Roster(
+                        version, replicas, lastId, seats, targets, formatVersion, Sizing.at(replicas, chosen), growth);
     }
 
     Roster withVersion(long other) {
-        return new Roster(other, replicas, lastId, seats, targets, formatVersion, sizing);
+        return new Roster(other, replicas, lastId, seats, targets, formatVersion, sizing, growth);
     }
 
     /** With each shard's voters as its target, unless no leader of it is heard. */
@@ -97,7 +129,7 @@ public record Roster(
                     return voters.isEmpty() ? target : new Target(target.shard(), voters);
                 })
                 .toList();
-        return new Roster(version, replicas, lastId, seats, placed, formatVersion, sizing);
+        return new Roster(version, replicas, lastId, seats, placed, formatVersion, sizing, growth);
     }
 
     /** The nodes that are active in those seats, and drained or leaving in these. */
@@ -106,6 +138,13 @@ public record Roster(
                 .filter(seat -> seat.duty() != Duty.ACTIVE && next.contains(new Seat(seat.member(), Duty.ACTIVE)))
                 .map(seat -> seat.member().id())
                 .collect(Collectors.toSet());
+    }
+
+    static List<Member> active(List<Seat> seats) {
+        return seats.stream()
+                .filter(seat -> seat.duty() == Duty.ACTIVE)
+                .map(Seat::member)
+                .toList();
     }
 
     static List<Seat> staying(List<Seat> seats) {

@@ -4,6 +4,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
 import clickledger.core.replica.Refusal;
@@ -66,7 +67,7 @@ public sealed interface RosterChange extends Request<Roster> {
 
         @Override
         public Roster applyTo(Roster roster) {
-            if (active(roster.seats()).stream().anyMatch(member -> member.equals(member(member.id())))) {
+            if (Roster.active(roster.seats()).stream().anyMatch(member -> member.equals(member(member.id())))) {
                 return roster;
             }
             Seat seat = new Seat(member(Math.max(roster.lastId(), afterId) + 1), Duty.ACTIVE);
@@ -147,6 +148,21 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
+    /** Has the click shards grow to so many, one hand-over at a time. They never shrink, so a lower number only ends the growth. */
+    @Format(value = "roster.want-click-shards", since = 3)
+    record WantClickShards(int shards) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            if (!roster.allows(FormatGate.HAND_OVER)) {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT,
+                        "shards can be added once the upgrade is finished: clickledger upgrade finish");
+            }
+            Growth growth = roster.growthOrNone();
+            return shards == growth.wantedShards() ? roster : roster.with(growth.wanting(shards), roster.targets());
+        }
+    }
+
     /** Drops the leaving nodes. Asked only once every shard has reached its target of that version. */
     @Format("roster.dismiss")
     record Dismiss(long settledVersion) implements RosterChange {
@@ -174,7 +190,8 @@ public sealed interface RosterChange extends Request<Roster> {
                     roster.seats(),
                     roster.targets(),
                     formatVersion,
-                    roster.sizing());
+                    roster.sizing(),
+                    roster.growth());
         }
     }
 
@@ -196,14 +213,8 @@ public sealed interface RosterChange extends Request<Roster> {
         Sizing sizing = roster.sizing()
                 .resized(
                         roster, Roster.staying(seats).stream().map(Seat::member).toList());
-        return next(roster, sizing.replicas(roster.replicas(), active(seats).size()), seats, sizing);
-    }
-
-    private static List<Member> active(List<Seat> seats) {
-        return seats.stream()
-                .filter(seat -> seat.duty() == Duty.ACTIVE)
-                .map(Seat::member)
-                .toList();
+        return next(
+                roster, sizing.replicas(roster.replicas(), Roster.active(seats).size()), seats, sizing);
     }
 
     private static Roster next(Roster roster, int replicas, List<Seat> seats, @Nullable Sizing sizing) {
@@ -213,7 +224,7 @@ public sealed interface RosterChange extends Request<Roster> {
         if (seats.stream().map(seat -> seat.member().peerAddress()).distinct().count() < seats.size()) {
             throw new Refusal(Refusal.Code.CONFLICT, "another node has that address");
         }
-        List<Member> active = active(seats);
+        List<Member> active = Roster.active(seats);
         if (active.size() < replicas) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
@@ -227,6 +238,7 @@ public sealed interface RosterChange extends Request<Roster> {
                 seats,
                 Rebalancing.plan(roster.targets(), active, replicas, roster.resumedBy(seats)),
                 roster.formatVersion(),
-                sizing);
+                sizing,
+                roster.growth());
     }
 }

@@ -11,6 +11,7 @@ import clickledger.cluster.net.Transport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -36,6 +37,7 @@ public final class RosterCopy {
 
     private final Directory directory;
     private final Machine machine;
+    private final ClusterSpec spec;
     private final int self;
     private final int generation;
     private volatile Roster roster;
@@ -58,6 +60,8 @@ public final class RosterCopy {
         roster = read(config, machine.config());
         directory = new Directory(config.nodeId(), config.generation(), roster.members());
         directory.update(roster.members(), roster.lastId());
+        spec = config.spec();
+        directory.update(roster.shardMap(spec));
         if (roster.formatVersion() > FormatVersion.newest()) {
             throw new ConfigException(Directory.whyTooOld(roster.formatVersion()));
         }
@@ -186,6 +190,7 @@ public final class RosterCopy {
         }
         roster = offered;
         directory.update(offered.members(), offered.lastId());
+        directory.update(offered.shardMap(spec));
         directory.allowFormat(offered.formatVersion());
         save();
     }

@@ -23,6 +23,7 @@ public final class RosterKeeper implements Concern {
 
     private final ControlContext control;
     private final Mover mover;
+    private final Grower grower;
     private final boolean chosenAtCreation;
     private Roster roster;
 
@@ -40,6 +41,7 @@ public final class RosterKeeper implements Concern {
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
         lastChange = roster.version();
+        grower = new Grower(control, () -> roster);
         mover = new Mover(
                 control.replica(),
                 () -> roster,
@@ -56,6 +58,7 @@ public final class RosterKeeper implements Concern {
                 lastChange = next.version();
             }
             roster = next;
+            grower.wake();
         }
         return follows;
     }
@@ -78,6 +81,7 @@ public final class RosterKeeper implements Concern {
     @Override
     public void leadershipChanged(boolean leading) {
         mover.lead(leading);
+        grower.lead(leading);
     }
 
     /** A change waits for every node's word, since it would replace a list that this node may not have heard of yet. */

@@ -3,12 +3,16 @@ package clickledger.cluster.net;
 import clickledger.cluster.config.Member;
 import clickledger.core.io.FormatGate;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.model.Birth;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The cluster's members, as this node last learned them, and which machines count. Each replacement raises a node's generation,
@@ -23,6 +27,7 @@ public final class Directory {
     private final Map<Integer, Integer> generations = new ConcurrentHashMap<>();
     private final CompletableFuture<String> shutOut = new CompletableFuture<>();
     private volatile int formatVersion = FormatVersion.OLDEST_WRITTEN;
+    private final AtomicReference<Optional<ShardMap>> shardMap = new AtomicReference<>(Optional.empty());
     private volatile Listing listing = new Listing(List.of(), 0);
 
     private record Listing(List<Member> members, int lastId) {
@@ -54,6 +59,22 @@ public final class Directory {
         if (listing.hasRemoved(self)) {
             shutOut.complete(removed(self));
         }
+    }
+
+    /** The roster's, and any later births that shards have told. Empty without a roster. */
+    public Optional<ShardMap> shardMap() {
+        return Objects.requireNonNull(shardMap.get());
+    }
+
+    /** Takes a roster's map. */
+    public void update(ShardMap map) {
+        shardMap.updateAndGet(
+                known -> Optional.of(map.with(known.map(ShardMap::births).orElse(List.of()))));
+    }
+
+    /** Takes what a shard's leader tells, which the roster will have soon. */
+    public void hearOf(List<Birth> births) {
+        shardMap.updateAndGet(known -> known.map(map -> map.with(births)));
     }
 
     /** The newest format version that this node may write. */

@@ -4,6 +4,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -12,6 +13,7 @@ import clickledger.core.replica.Shards;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -125,6 +127,11 @@ public final class Router implements Shards {
         return peers.isUp(node);
     }
 
+    @Override
+    public Optional<ShardMap> heardMap() {
+        return peers.directory().shardMap();
+    }
+
     private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {
         ReplicaHost replicas = host;
         return replicas == null
@@ -192,6 +199,23 @@ public final class Router implements Shards {
                     });
         }
 
+        private void follow(Refusal moved) {
+            Moves moves = new Moves(Router.this, peers.directory(), loop, deadlineMs);
+            Futures.whenDone(moves.follow(shard, request, moved), (value, failure) -> {
+                if (failure == null) {
+                    succeeded(value);
+                    return;
+                }
+                Refusal refusal = Refusal.of(failure);
+                answer.completeExceptionally(
+                        isUnsure() ? new Refusal(Refusal.Code.UNKNOWN, String.valueOf(refusal.getMessage())) : refusal);
+            });
+        }
+
+        private synchronized boolean isUnsure() {
+            return maybeStored;
+        }
+
         private void succeeded(R value) {
             boolean unsure;
             synchronized (this) {
@@ -209,7 +233,12 @@ public final class Router implements Shards {
                 }
                 inFlight = false;
                 maybeStored |= refusal.code() == Refusal.Code.UNKNOWN;
+                answered |= refusal.code() == Refusal.Code.MOVED;
                 unsure = maybeStored;
+            }
+            if (refusal.code() == Refusal.Code.MOVED) {
+                follow(refusal);
+                return;
             }
             long pauseMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS * attempt);
             Refusal.Code code = refusal.code() == Refusal.Code.NOT_LEADER ? Refusal.Code.UNAVAILABLE : refusal.code();

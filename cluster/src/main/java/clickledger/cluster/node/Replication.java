@@ -76,7 +76,9 @@ public record Replication(Peers peers, Router router, RaftHost host) {
 
     /** It may no longer write or compare, so it can't know whether the cluster has all this. */
     private static Done tellHoldings(NodeConfig config, Disk data) throws IOException {
-        for (ShardId shard : config.spec().initialMap().clickShards()) {
+        for (ShardId shard : config.shardsOn(data).stream()
+                .filter(each -> each.kind() == ShardId.Kind.CLICK)
+                .toList()) {
             Holdings.of(data, shard)
                     .ifPresent(held -> LOG.warn(
                             "{}. Nothing is deleted. If another machine was put back while this one was away, keep this disk:"

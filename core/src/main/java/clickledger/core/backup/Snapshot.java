@@ -54,9 +54,15 @@ public record Snapshot(
         return new Snapshot(spec, checkpoints, leaptMs, timeMs);
     }
 
-    /** Says why the checkpoints don't fit: each ledger shard must stand where each click shard can go on from. */
+    /** Says why the checkpoints don't fit: each click id must have one owner, and each ledger shard must stand where
+     * each click shard can go on from. */
     public Optional<String> misfit() {
         ByShard<ClickProgress> clicks = clicks();
+        for (ShardId shard : shardMap().clickShards()) {
+            if (!clicks.get(shard).births().equals(shardMap().ancestryOf(shard).births())) {
+                return Optional.of(shard + " is handing click ids over to a new shard");
+            }
+        }
         for (ShardId ledger : shardMap().ledgerShards()) {
             ByShard<SourcePosition> sources = LedgerReplica.sources(spec, of(ledger));
             for (ShardId source : shardMap().clickShards()) {

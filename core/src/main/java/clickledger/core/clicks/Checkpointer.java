@@ -14,6 +14,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves checkpoints while the log goes on. Capturing one only freezes things; its files are written off the loop. A
- * checkpoint waits for the archive to hold its segments, since the log is trimmed behind it. A capture that still waits for its turn is replaced by the next.
+ * checkpoint waits for the archive to hold its segments, since the log is trimmed behind it. A capture that still waits for its turn is replaced by the next,
+ * unless it is to be a {@link Seed}.
  */
 final class Checkpointer {
     private record Capture(
@@ -31,7 +33,9 @@ final class Checkpointer {
             CompletableFuture<IdCheckpoint> ids,
             long verdictGeneration,
             DecisionChecks.Saved checks,
-            CompletableFuture<ArchiveState> archive) {}
+            CompletableFuture<ArchiveState> archive,
+            Ownership.@Nullable State ownership,
+            boolean isSeed) {}
 
     private final ReplicaContext context;
     private final Loop loop;
@@ -41,14 +45,22 @@ final class Checkpointer {
     private final Outbox outbox;
     private final Archive archive;
 
-    private @Nullable Capture waiting;
+    private final ArrayDeque<Capture> waiting = new ArrayDeque<>();
+    private @Nullable Seed seed;
     private CompletableFuture<?> idsWritten = CompletableFuture.completedFuture(Done.DONE);
     private boolean saving;
     private long capturedBatches;
     private long lastTookMs;
 
     Checkpointer(
-            ReplicaContext context, IdIndex ids, VerdictStore verdicts, Batches sums, Outbox outbox, Archive archive) {
+            ReplicaContext context,
+            IdIndex ids,
+            VerdictStore verdicts,
+            Batches sums,
+            Outbox outbox,
+            Archive archive,
+            @Nullable Seed seed) {
+        this.seed = seed;
         this.context = context;
         this.ids = ids;
         this.verdicts = verdicts;
@@ -59,7 +71,12 @@ final class Checkpointer {
     }
 
     /** Captures the shard as it is after the entry at {@code index}. */
-    void capture(long index, ClickMachine.State machine, DecisionChecks.Saved checks) {
+    void capture(
+            long index,
+            ClickMachine.State machine,
+            DecisionChecks.Saved checks,
+            Ownership.@Nullable State ownership,
+            boolean isSeed) {
         // Lookups are slower until this has run, so it doesn't wait for the save's turn.
         Supplier<IdCheckpoint> writeIds = ids.checkpoint();
         CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
@@ -68,7 +85,9 @@ final class Checkpointer {
         // However slow the saves are, a follower then holds the changes of two segments at most.
         sums.sumThrough(capturedBatches);
         capturedBatches = machine.batches();
-        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld());
+        waiting.removeIf(earlier -> !earlier.isSeed());
+        waiting.add(new Capture(
+                index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld(), ownership, isSeed));
         saveNext();
     }
 
@@ -77,11 +96,10 @@ final class Checkpointer {
     }
 
     private void saveNext() {
-        Capture capture = waiting;
-        if (saving || capture == null) {
+        if (saving || waiting.isEmpty()) {
             return;
         }
-        waiting = null;
+        Capture capture = waiting.remove();
         saving = true;
         long startMs = loop.elapsedMs();
         loop.orStop(save(capture).thenRun(() -> {
@@ -107,11 +125,30 @@ final class Checkpointer {
     private CompletableFuture<?> commit(
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
         ArchiveState archived = capture.archive().join();
-        SavedShard state = new SavedShard(
-                capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived, capture.checks());
-        List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
+        Ownership.State ownership = capture.ownership();
+        SavedShard own = new SavedShard(
+                capture.machine(),
+                savedIds.state(),
+                flushed.state(),
+                savedOutbox,
+                archived,
+                capture.checks(),
+                ownership,
+                null);
+        List<FileRef> ownFiles = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();
+        if (capture.isSeed()) {
+            seed = Seed.of(context.spec(), own, ownFiles);
+        } else if (ownership == null || !ownership.keepsSeed()) {
+            seed = null;
+        }
+        SavedShard state = own.keeping(seed);
+        List<FileRef> files = seed == null
+                ? ownFiles
+                : Stream.concat(ownFiles.stream(), seed.files().stream())
+                        .distinct()
+                        .toList();
         return loop.background(() -> new Checkpoint(capture.index(), Wire.encode(state), files))
                 .thenCompose(context::save)
                 .thenRun(() -> {

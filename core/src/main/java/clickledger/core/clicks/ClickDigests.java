@@ -22,6 +22,7 @@ final class ClickDigests {
         Stream<List<FileRef>> needed = Stream.of(
                 saved.archive().files(),
                 saved.outbox().files(),
+                saved.seed() == null ? List.of() : saved.seed().files(),
                 saved.ids() == null ? List.of() : parts.ids().files(saved.ids()),
                 saved.verdicts() == null ? List.of() : parts.verdicts().files(saved.verdicts()));
         if (!needed.allMatch(listed::containsAll)) {
@@ -49,8 +50,9 @@ final class ClickDigests {
                     .forEach(rule -> totals.addAll(
                             List.of(rule.clicks(), rule.costMicros().longValue())));
         }
+        Object compared = saved.ownership() == null ? totals : List.of(totals, saved.ownership());
         return Stream.of(
-                        Stream.of(StateDigest.ofState(checkpoint, totals)),
+                        Stream.of(StateDigest.ofState(checkpoint, compared)),
                         Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().digests(state).stream()),
                         Stream.ofNullable(saved.verdicts()).flatMap(state -> parts.verdicts().digests(state).stream()),
                         StateDigest.ofNewest(

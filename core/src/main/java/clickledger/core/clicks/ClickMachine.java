@@ -171,6 +171,12 @@ final class ClickMachine implements ShardState {
         verdicts.noteMisses(misses.names(), stampMs());
     }
 
+    /** Ends a batch at a later stamp. {@link #settle} must follow, since that may be a cut's. */
+    void closeBatchAt(long stampMs) {
+        var _ = changes.advanceTo(stampMs);
+        closeBatch();
+    }
+
     void beginTurns() {
         changes.beginTurns(position);
     }

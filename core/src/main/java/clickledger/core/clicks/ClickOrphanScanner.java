@@ -159,7 +159,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         @Override
         public CompletableFuture<Presence> findIn(Leader leader) {
             // The manifest is read behind no barrier, and a new leader may have yet to apply the listing.
-            return leader.ask(new Search.ReadEnd())
+            return leader.ask(new Search.ReadMarks(List.of()))
                     .thenCompose(_ -> leader.ask(
                             new ReadManifest(segment.firstStampMs(), segment.lastStampMs() + 1, segment.number())))
                     .thenApply(manifest -> manifest.segments().stream().anyMatch(this::hasSameRows)

@@ -1,8 +1,11 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.model.Ancestry;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.Checkpoint;
+import java.util.List;
 
 /**
  * How far a click shard's checkpoint has got.
@@ -11,8 +14,10 @@ import clickledger.core.replica.Checkpoint;
  * @param batches the last batch that it has closed
  * @param dropped for each ledger shard, the last batch that it can no longer deliver
  * @param rows how many attempts and verdicts it has stored
+ * @param births those of its {@link Ancestry}
  */
-public record ClickProgress(long stampMs, long batches, ByShard<Long> dropped, long rows, ArchiveState archive) {
+public record ClickProgress(
+        long stampMs, long batches, ByShard<Long> dropped, long rows, ArchiveState archive, List<Birth> births) {
     public static ClickProgress of(Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         return new ClickProgress(
@@ -21,6 +26,7 @@ public record ClickProgress(long stampMs, long batches, ByShard<Long> dropped, l
                 saved.outbox().delivered(),
                 saved.machine().counters().attempts()
                         + saved.machine().counters().verdicts(),
-                saved.archive());
+                saved.archive(),
+                saved.births());
     }
 }

@@ -20,6 +20,7 @@ import clickledger.core.mending.DecisionChecks;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Query;
@@ -64,6 +65,9 @@ public final class ClickShard implements Replica {
 
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
+            if (checkpoint == null && !context.spec().initialMap().has(context.shard())) {
+                return new UnbornShard(context, this);
+            }
             SavedShard saved =
                     checkpoint == null ? SavedShard.initial(context.spec()) : SavedShard.decode(checkpoint.state());
             return new ClickShard(context, this, saved);
@@ -94,7 +98,14 @@ public final class ClickShard implements Replica {
                 return checkpoint;
             }
             SavedShard mended = new SavedShard(
-                    saved.machine(), index.state(), histories.state(), saved.outbox(), saved.archive(), saved.checks());
+                    saved.machine(),
+                    index.state(),
+                    histories.state(),
+                    saved.outbox(),
+                    saved.archive(),
+                    saved.checks(),
+                    saved.ownership(),
+                    saved.seed());
             List<FileRef> named = checkpoint.files().stream()
                     .map(file -> replacements.getOrDefault(file, file))
                     .toList();
@@ -106,10 +117,16 @@ public final class ClickShard implements Replica {
             VerdictStore.Rebuilt unchanged =
                     new VerdictStore.Rebuilt(Objects.requireNonNull(saved.verdicts()), Map.of());
             try (VerdictStore.Rebuild rebuild = verdicts.rebuild(spec, files, unchanged.state(), lost)) {
-                ClickShardStatus.Counters rows = saved.machine().counters();
+
                 return rebuild == null
                         ? unchanged
-                        : HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
+                        : HistoryReplay.run(
+                                rebuild,
+                                ids,
+                                spec,
+                                files,
+                                sound,
+                                ids.nextPosition(Objects.requireNonNull(saved.ids())));
             } catch (DamagedFileException _) {
                 // The archive is not whole here either, and the caller reports what is left.
                 return unchanged;
@@ -130,6 +147,7 @@ public final class ClickShard implements Replica {
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
+    private final KeyCheck keyCheck;
 
     public static Factory factory(IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive) {
         return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
@@ -152,7 +170,8 @@ public final class ClickShard implements Replica {
         writes = new EarlyWrites(context, state.machine, leader);
         resent = new ResentRows(context, state.machine, state.ids, writes);
         stories = new Stories(context, state.machine, state.ids);
-        searches = new Searches(context, state.machine, state.ids);
+        searches = new Searches(context, state.machine, state.ids, state.ownership::keys);
+        keyCheck = new KeyCheck(context, state.ownership);
         explainer = new Explainer(context, state.machine, state.ids, stories);
     }
 
@@ -186,6 +205,10 @@ public final class ClickShard implements Replica {
 
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
+        return keyCheck.around(request, this::answer);
+    }
+
+    private CompletableFuture<?> answer(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
             case StoreVerdicts store -> writes.store(store);
@@ -206,6 +229,12 @@ public final class ClickShard implements Replica {
                         .thenAccept(state.checks::requireChecked)
                         .thenCompose(_ -> handle(after.request()));
             case HoldBatches hold -> state.outbox.hold(hold);
+            case HandOver.Fence fence -> leader.fence(fence);
+            // Also a repeat is logged, since a deposed leader can't tell what a step would do.
+            case HandOver.Step step -> context.log(step);
+            case HandOver.ReadBirths _ ->
+                CompletableFuture.completedFuture(new HandOver.Births(state.ownership.births()));
+            case HandOver.Open _ -> CompletableFuture.completedFuture(Done.DONE);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };
     }

@@ -13,6 +13,8 @@ import clickledger.core.io.FormatException;
 import clickledger.core.mending.DecisionChecks;
 import clickledger.core.mending.Mendable;
 import clickledger.core.mending.StoreHistories;
+import clickledger.core.model.Ancestry;
+import clickledger.core.model.Birth;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The parts that hold a click replica's state, which log entries move on. */
 final class ClickState {
+    final Ownership ownership;
     final OwnIds ownIds;
     final Archive archive;
     final IdIndex ids;
@@ -35,11 +38,13 @@ final class ClickState {
 
     ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved) {
         this.context = context;
-        ownIds = new OwnIds(context.shard(), context.initialRange());
+        ownership = new Ownership(context, saved.ownership());
+        ownIds = new OwnIds(context.shard(), ownership);
         archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
         VerdictStore verdicts =
                 parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
         outbox = new Outbox(context, saved.outbox());
+        ownership.ancestry().children().forEach(outbox::tell);
         // After all else that can fail, since only closing frees its memory, and a replica that fails to open is not
         // closed.
         ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
@@ -53,7 +58,7 @@ final class ClickState {
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);
-        checkpointer = new Checkpointer(context, ids, verdicts, machine.sums(), outbox, archive);
+        checkpointer = new Checkpointer(context, ids, verdicts, machine.sums(), outbox, archive, saved.seed());
         checks = new DecisionChecks(context, new Checked(), saved.checks());
     }
 
@@ -102,12 +107,41 @@ final class ClickState {
                 checkpoint();
                 yield new SaveCheckpoint.Logged(index);
             }
+            case HandOver.Step step -> {
+                if (ownership.isChangedBy(step)) {
+                    take(step);
+                }
+                yield new HandOver.Births(ownership.births());
+            }
+            case HandOver.Open _ -> Done.DONE;
             default -> throw new FormatException("a click shard's log holds " + entry);
         };
     }
 
+    private void take(HandOver.Step step) {
+        switch (step) {
+            case HandOver.CallOff(long plan) -> ownership.callOff(plan);
+            case HandOver.Release _ -> ownership.release();
+            case HandOver.Fence fence -> {
+                long stampMs = Math.max(machine.stampMs() + 1, fence.notBeforeMs());
+                Birth birth = new Birth(
+                        context.shard(),
+                        fence.child(),
+                        ownership.keys(),
+                        fence.border(),
+                        stampMs,
+                        ids.nextPosition(),
+                        machine.batches() + 1);
+                ownership.fence(birth);
+                outbox.tell(birth);
+                machine.closeBatchAt(stampMs);
+                checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), true);
+            }
+        }
+    }
+
     private void checkpoint() {
-        checkpointer.capture(appliedIndex, machine.settle(), checks.saved());
+        checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), false);
     }
 
     /**
@@ -121,8 +155,11 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
-            case RecountEvidence.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _, ClickEntry.CountWithdrawals _ ->
-                true;
+            case RecountEvidence.Kept _,
+                    ClickEntry.Misses _,
+                    ClickEntry.BeginTurns _,
+                    ClickEntry.CountWithdrawals _,
+                    HandOver.Step _ -> true;
             default -> false;
         };
     }
@@ -139,6 +176,11 @@ final class ClickState {
         }
 
         @Override
+        public List<Birth> births() {
+            return ownership.births();
+        }
+
+        @Override
         public CompletableFuture<?> propose(Listing listing) {
             return context.log(listing);
         }
@@ -148,6 +190,11 @@ final class ClickState {
         @Override
         public long stampMs() {
             return machine.stampMs();
+        }
+
+        @Override
+        public Ancestry ancestry() {
+            return ownership.ancestry();
         }
 
         @Override

@@ -144,6 +144,13 @@ final class Leader {
         });
     }
 
+    /** The writes that wait behind it are sent again, and so admitted again, since they would spoil the entries that they joined. */
+    CompletableFuture<Object> fence(HandOver.Fence fence) {
+        return proposer == null
+                ? CompletableFuture.failedFuture(notLeader())
+                : proposer.betweenWrites(() -> context.log(fence).whenComplete((_, _) -> lead(isLeading())));
+    }
+
     /** Never refused for load: cuts, and so seals, depend on the clock. */
     CompletableFuture<Done> advance(AdvanceClock request) {
         if (!context.spec().manualClock()) {
@@ -264,6 +271,11 @@ final class Leader {
                 logIf(beginsWithdrawals(screen.group()), new ClickEntry.CountWithdrawals()));
         CompletableFuture<Stored> answer = logIf(hasMisses, new ClickEntry.Misses(screen.misses()))
                 .thenCompose(_ -> begun.thenCompose(_ -> {
+                            // What the screen took out is in no entry, so only this can tell that a fence has passed
+                            // it.
+                            if (!ownIds.include(request.verdicts())) {
+                                throw ownIds.refusal();
+                            }
                             CompletableFuture<Stored> stored = new CompletableFuture<>();
                             enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
                             return stored;

@@ -14,12 +14,13 @@ import java.util.List;
  *
  * <p>The check when an entry is applied decides. The leader also checks each request, so that one doesn't spoil a joined entry.
  */
-record OwnIds(ShardId shard, KeyRange keys) {
+record OwnIds(ShardId shard, Ownership ownership) {
     boolean include(String clickId) {
-        return keys.contains(Partitions.keyOfClickId(clickId));
+        return ownership.keys().containsClickId(clickId);
     }
 
     boolean include(AttemptRows row) {
+        KeyRange keys = ownership.keys();
         byte[] text = new byte[ClickIds.MAX_LENGTH];
         while (row.next()) {
             int length = ClickIds.unpack(row.array(), row.start(), text, 0);
@@ -39,12 +40,14 @@ record OwnIds(ShardId shard, KeyRange keys) {
                 && entry.writes().verdicts().stream().allMatch(group -> include(group.verdicts()));
     }
 
+    /** A mend counts nothing. It may be of any id in the shard's history, since the recount's digests cover all those. */
     boolean include(ClickEntry.Histories entry) {
-        return entry.clickIds().stream().allMatch(this::include);
+        return entry.clickIds().stream().allMatch(ownership.firstKeys()::containsClickId);
     }
 
     Refusal refusal() {
         return new Refusal(
-                Refusal.Code.UNAVAILABLE, shard + " stored nothing of a write that holds another shard's click id");
+                ownership.births().isEmpty() ? Refusal.Code.UNAVAILABLE : Refusal.Code.MOVED,
+                shard + " stored nothing of a write that holds another shard's click id");
     }
 }

@@ -7,13 +7,17 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.DecisionChecks;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state in a click shard's checkpoint.
  *
  * @param checks null if no period was checked yet
+ * @param ownership null if the shard has had no part in a hand-over
+ * @param seed of its last child, until the release
  */
 @Format("click.checkpoint")
 public record SavedShard(
@@ -22,7 +26,9 @@ public record SavedShard(
         byte @Nullable [] verdicts,
         Outbox.State outbox,
         ArchiveState archive,
-        @Since(1) DecisionChecks.@Nullable Saved checks) {
+        @Since(1) DecisionChecks.@Nullable Saved checks,
+        @Since(3) Ownership.@Nullable State ownership,
+        @Since(3) @Nullable Seed seed) {
 
     static SavedShard initial(ClusterSpec spec) {
         return new SavedShard(
@@ -31,6 +37,8 @@ public record SavedShard(
                 null,
                 Outbox.State.empty(spec.initialMap().ledgerShards()),
                 ArchiveState.EMPTY,
+                null,
+                null,
                 null);
     }
 
@@ -48,10 +56,20 @@ public record SavedShard(
                 null,
                 Outbox.State.after(batches, spec.initialMap().ledgerShards()),
                 archive,
-                new DecisionChecks.Saved(spec.calendar().firstUncutPeriod(stampMs), 0, 0));
+                new DecisionChecks.Saved(spec.calendar().firstUncutPeriod(stampMs), 0, 0),
+                null,
+                null);
     }
 
     static SavedShard decode(byte[] bytes) {
         return Wire.decode(bytes, SavedShard.class);
+    }
+
+    List<Birth> births() {
+        return ownership == null ? List.of() : ownership.births();
+    }
+
+    SavedShard keeping(@Nullable Seed kept) {
+        return new SavedShard(machine, ids, verdicts, outbox, archive, checks, ownership, kept);
     }
 }

@@ -77,6 +77,11 @@ public final class ControlSnapshot {
         return Optional.of(new Checkpoint(after.index(), state, after.files()));
     }
 
+    /** What a concern from outside the rules has saved, if the shard has it. */
+    public static Optional<byte[]> savedBy(String concern, Checkpoint checkpoint) {
+        return Optional.ofNullable(ControlReplica.load(checkpoint).get(concern));
+    }
+
     private static byte[] stateOf(Checkpoint checkpoint, String concern) {
         return Objects.requireNonNull(ControlReplica.load(checkpoint).get(concern));
     }

@@ -17,6 +17,7 @@ import clickledger.core.explain.Search.ClickSums;
 import clickledger.core.explain.Search.VerdictRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.KeyRange;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -34,8 +35,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link Search} requests and {@link LookUpVerdicts}, off the loop. */
-public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
+/** Answers the {@link Search} requests and {@link LookUpVerdicts}, off the loop. It finds only ids that the shard owns now. */
+public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Supplier<KeyRange> keys) {
     /** How many matching rows one request handles. So many costs can't overflow a sum. */
     private static final int ROWS_A_STEP = Search.STEP_BYTES / Search.ATTEMPT_BYTES;
 
@@ -72,7 +73,8 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                     Predicate<Attempt> isVoid = sum.voidApart() ? voidNow() : _ -> false;
                     return rows -> sums(rows, sum, isVoid);
                 });
-            case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
+            case Search.SelectVerdicts select ->
+                run(null, rows -> verdicts(select.author() == null ? rows.all() : rows, select));
             case LookUpVerdicts(List<String> clickIds) -> context.readBarrier().thenCompose(_ -> lookUp(clickIds));
             case Search.FindClicks find ->
                 context.readBarrier().thenCompose(_ -> {
@@ -115,13 +117,13 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
         return click -> stories.apply(click.clickId()).isVoid(click.eventTimeMs());
     }
 
-    private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<RowSearch, T> search) {
+    private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<OwnRows, T> search) {
         return afterBarrier(filter, () -> search);
     }
 
     /** Calls {@code prepare} on the loop, and the search that it gives off the loop. */
     private <T> CompletableFuture<T> afterBarrier(
-            @Nullable ClickFilter filter, Supplier<Function<RowSearch, T>> prepare) {
+            @Nullable ClickFilter filter, Supplier<Function<OwnRows, T>> prepare) {
         return context.readBarrier().thenCompose(_ -> {
             long oldestMs = shard.stampMs() - IdIndex.HISTORY_MS;
             if (filter != null
@@ -132,8 +134,8 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                         "clicks can be searched back to " + Instant.ofEpochMilli(oldestMs + ClickRules.MAX_AHEAD_MS)
                                 + "; older ones are in the exports of their periods");
             }
-            RowSearch rows = ids.history().search();
-            Function<RowSearch, T> search = prepare.get();
+            OwnRows rows = new OwnRows(ids.history().search(), keys.get());
+            Function<OwnRows, T> search = prepare.get();
             return context.loop().query(() -> search.apply(rows));
         });
     }

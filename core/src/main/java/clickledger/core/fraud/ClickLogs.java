@@ -1,14 +1,19 @@
 package clickledger.core.fraud;
 
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ShardMap;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All click shards at once, for one piece of work.
  *
+ * @param map the one for which the work is cut. A shard that has other keys by now refuses its searches
  * @param turns shared by all such work; see {@link #turnsFor}
  * @param caller whose turns its searches take
  * @param requireWanted throws once that work is no longer wanted, which ends a long scan
@@ -33,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClickLogs(
         ReplicaContext context,
+        ShardMap map,
         FairQueue turns,
         String caller,
         Runnable requireWanted,
@@ -41,7 +48,7 @@ record ClickLogs(
     private static final int VERDICTS_A_PAGE = 5000;
 
     ClickLogs(ReplicaContext context, FairQueue turns, String caller, Runnable requireWanted) {
-        this(context, turns, caller, requireWanted, null);
+        this(context, context.shardMap(), turns, caller, requireWanted, null);
     }
 
     /**
@@ -55,21 +62,36 @@ record ClickLogs(
     }
 
     ClickLogs afterCheckOf(int period) {
-        return new ClickLogs(context, turns, caller, requireWanted, period);
+        return new ClickLogs(context, map, turns, caller, requireWanted, period);
+    }
+
+    ClickLogs onNewestMap() {
+        return new ClickLogs(context, turns, caller, requireWanted);
     }
 
     <R> CompletableFuture<ByShard<R>> each(Function<ShardId, CompletableFuture<R>> step) {
-        return Futures.each(context.shardMap().clickShards(), step).thenApply(ByShard::inIdOrder);
+        return Futures.each(map.clickShards(), step).thenApply(ByShard::inIdOrder);
     }
 
-    <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
+    /** Any that are of a new shard by now are passed on to that. */
+    CompletableFuture<Stored> store(ShardId shard, List<Verdict> verdicts) {
+        return call(shard, new StoreVerdicts(verdicts, List.of(), true));
+    }
+
+    private <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
+        return call(shard, OfKeys.in(map, shard, request));
+    }
+
+    private <R> CompletableFuture<R> call(ShardId shard, Request<R> request) {
         requireWanted.run();
         return context.shards()
                 .callLeader(
                         shard, checkedPeriod == null ? request : new AfterCheck<>(checkedPeriod, request), TIMEOUT_MS)
                 .exceptionally(failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    throw new Refusal(refusal.code(), shard + ": " + refusal.getMessage());
+                    throw new Refusal(
+                            refusal.code() == Refusal.Code.MOVED ? Refusal.Code.UNAVAILABLE : refusal.code(),
+                            shard + ": " + refusal.getMessage());
                 });
     }
 
@@ -99,7 +121,7 @@ record ClickLogs(
     }
 
     ByShard<Long> starts() {
-        return Pass.starts(context.shardMap());
+        return Pass.starts(map);
     }
 
     /** Gives the bucket of each click between two positions of each shard. */

@@ -33,6 +33,17 @@ record Pass(
         return new Pass(start, start, start, 0, 0, null);
     }
 
+    /** A child goes on where its parent stood. That is before the fence, since the parent refuses the searches of older maps. */
+    Pass on(ShardMap map) {
+        return new Pass(
+                from.inheritedIn(map),
+                at.inheritedIn(map),
+                end.inheritedIn(map),
+                fromMs,
+                endMs,
+                endMarks == null ? null : endMarks.inheritedIn(map));
+    }
+
     boolean isComplete() {
         return at.equals(end);
     }

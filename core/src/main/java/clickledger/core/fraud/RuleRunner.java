@@ -2,7 +2,6 @@ package clickledger.core.fraud;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
@@ -53,8 +52,8 @@ final class RuleRunner {
     private final TermScope term;
     private final RuleTable table;
     private final long id;
-    private final ClickLogs logs;
     private final BurstRoom.Seat seat;
+    private ClickLogs logs;
     private @Nullable Sweep sweep;
     private @Nullable Review review;
     private @Nullable Long checkedThroughMs;
@@ -107,7 +106,16 @@ final class RuleRunner {
 
     private void run() {
 
-        Stored stored = table.stored(id);
+        if (!logs.context().shardMap().births().equals(logs.map().births())) {
+            takeNewestMap();
+        }
+        Stored logged = table.stored(id);
+        Stored stored = new Stored(logged.key(), logged.rule(), logged.work().on(logs.map()), logged.review());
+        if (stored.work().pass().end().has(logs.map().nextClickShard())) {
+            // An earlier leader's node had heard of a shard that this one has yet to hear of.
+            term.schedule(RETRY_MS, this::run);
+            return;
+        }
         loop.whenDone(sendOutbox(stored).thenCompose(_ -> step(stored)), (pauseMs, failure) -> {
             problem = failure == null ? null : Refusal.of(failure).getMessage();
             if (failure != null && (review == null || endsReview(Refusal.of(failure)))) {
@@ -120,6 +128,17 @@ final class RuleRunner {
             }
             term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
         });
+    }
+
+    /** It goes on from what is logged, as a new leader would. */
+    private void takeNewestMap() {
+        logs = logs.onNewestMap();
+        sweep = null;
+        review = null;
+        withdrawnTo = ByShard.none();
+        voidsEnd = ByShard.none();
+        seat.leave();
+        table.endReview(id);
     }
 
     /** What it has read may have changed or expired. After any other refusal it goes on where it stood. */
@@ -226,7 +245,7 @@ final class RuleRunner {
         sweep = null;
         checkedThroughMs = null;
         seat.leave();
-        Work work = stored.work().next(Pass.beforeFirst(logs.context().shardMap()), logs.starts(), ByShard.none());
+        Work work = stored.work().next(Pass.beforeFirst(logs.map()), logs.starts(), ByShard.none());
         return table.propose(new Stepped(id, Outcome.NEW, work)).thenApply(_ -> 0L);
     }
 
@@ -383,7 +402,7 @@ final class RuleRunner {
         CompletableFuture<Boolean> done = completedFuture(true);
         return verdicts.isEmpty()
                 ? done
-                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts, List.of(), true)))
+                : done.thenCompose(_ -> logs.store(shard, verdicts))
                         .thenApply(answer -> IntStream.range(0, verdicts.size())
                                 .allMatch(place -> answer.status(place) == ItemStatus.ACCEPTED));
     }

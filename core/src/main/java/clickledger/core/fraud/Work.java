@@ -3,6 +3,9 @@ package clickledger.core.fraud;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.io.Since;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,5 +48,31 @@ record Work(
 
     Work withOutboxCosts(@Nullable ByShard<List<Long>> costs) {
         return new Work(step, pass, voidsFrom, outbox, reviewed, costs);
+    }
+
+    /** The same for a later map. */
+    Work on(ShardMap map) {
+        return new Work(
+                step,
+                pass.on(map),
+                voidsFrom.inheritedIn(map),
+                byOwner(outbox, map),
+                reviewed,
+                outboxCosts == null ? null : byOwner(outboxCosts, map));
+    }
+
+    /** Takes one value for each click of the outbox. */
+    private <T> ByShard<List<T>> byOwner(ByShard<List<T>> values, ShardMap map) {
+        if (outbox.isEmpty() || outbox.has(map.clickShards().getLast())) {
+            return values;
+        }
+        ByShard<List<T>> cut = ByShard.of(map.clickShards(), _ -> new ArrayList<>());
+        for (ShardId shard : outbox.shards(ShardId.Kind.CLICK)) {
+            for (int i = 0; i < outbox.get(shard).size(); i++) {
+                cut.get(map.clickShardOf(outbox.get(shard).get(i).clickId()))
+                        .add(values.get(shard).get(i));
+            }
+        }
+        return cut;
     }
 }

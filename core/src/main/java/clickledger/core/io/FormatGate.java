@@ -20,6 +20,8 @@ public enum FormatGate {
     SKIPPED_NODE_IDS(3),
     /** Only a cluster that was created with it has an admin folder which knows whether it was founded. */
     FOUNDING_BY_COMMAND(3),
+    /** A click shard may hand part of its keys over to a new one. */
+    HAND_OVER(3),
 
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */

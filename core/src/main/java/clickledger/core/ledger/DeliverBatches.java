@@ -1,18 +1,39 @@
 package clickledger.core.ledger;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a click shard's batches, in order, to a ledger shard's leader. Batches that were applied before are skipped,
  * and so is all that follows a gap. The leader may apply only some; the source goes on from the answer.
  *
  * @param source the index of the click shard
+ * @param children all that it has had, or null
  */
 @Format("ledger.deliver-batches")
-public record DeliverBatches(int source, List<DeltaBatch> batches) implements Request<DeliverBatches.Applied> {
+public record DeliverBatches(
+        int source,
+        List<DeltaBatch> batches,
+        @Since(3) @Nullable List<Birth> children) implements Request<DeliverBatches.Applied> {
+    public DeliverBatches(int source, List<DeltaBatch> batches) {
+        this(source, batches, null);
+    }
+
+    /** The birth that closed this batch, if one did. */
+    public @Nullable Birth bornAt(DeltaBatch batch) {
+        return children == null
+                ? null
+                : children.stream()
+                        .filter(child -> child.batch() == batch.number())
+                        .findAny()
+                        .orElse(null);
+    }
+
     /**
      * The answer.
      *

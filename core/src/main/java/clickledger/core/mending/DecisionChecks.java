@@ -99,8 +99,10 @@ public final class DecisionChecks {
         nextPeriod = Math.max(nextPeriod, oldest);
         Billed billed = Billed.to(nextPeriod, calendar);
         long startMs = context.loop().elapsedMs();
+        // A period that was cut before its birth has only rows that it has inherited.
+        ShardId recounted = shard.ancestry().storerAt(billed.cutMs() - 1);
         CompletableFuture<?> checked = context.shards()
-                .callLeader(ShardId.CONTROL, new Judged.Get(context.shard(), nextPeriod), TIMEOUT_MS)
+                .callLeader(ShardId.CONTROL, new Judged.Get(recounted, nextPeriod), TIMEOUT_MS)
                 .thenCompose(seal -> seal.judged() == null ? completedFuture(Done.DONE) : check(billed, seal.judged()));
         context.loop().whenDone(checked, (_, failure) -> {
             if (failure == null) {

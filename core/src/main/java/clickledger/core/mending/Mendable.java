@@ -2,6 +2,7 @@ package clickledger.core.mending;
 
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.model.Ancestry;
 import java.util.List;
 
 /** What a check needs of its click replica. Call it on the loop. */
@@ -14,4 +15,6 @@ public interface Mendable {
     List<DecidedSegment> segments(long fromMs, long toMs);
 
     Rejudging rejudging();
+
+    Ancestry ancestry();
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One value for each click shard, or for each ledger shard, by the shard's id. It has the shards that there were when it was made, so
@@ -59,6 +60,20 @@ public final class ByShard<T> {
         List<T> changed = new ArrayList<>(values);
         changed.set(shard.index(), value);
         return inIdOrder(changed);
+    }
+
+    /** With a value for the next shard. */
+    public ByShard<T> and(T value) {
+        return inIdOrder(Stream.concat(values.stream(), Stream.of(value)).toList());
+    }
+
+    /** With a value for each click shard of the map: one that it lacks takes its parent's. If it has none, it stays so. */
+    public ByShard<T> inheritedIn(ShardMap map) {
+        ByShard<T> all = this;
+        for (Birth birth : map.births()) {
+            all = isEmpty() || all.has(birth.child()) ? all : all.and(all.get(birth.parent()));
+        }
+        return all;
     }
 
     public <R> ByShard<R> map(Function<T, R> change) {

@@ -1,6 +1,9 @@
 package clickledger.core.model;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is fixed when a cluster is created, and the same on every node.
@@ -9,6 +12,7 @@ import clickledger.core.io.Format;
  * @param currencyDigits the decimal places of the currency's minor unit
  * @param hashKey the secret key of the id fingerprints
  * @param segmentRows how many attempts and verdicts a click shard gathers before it rolls them into files
+ * @param births of the click shards that a restored cluster has beyond {@code clickShards}; null if there are none
  */
 @Format("cluster.spec")
 public record ClusterSpec(
@@ -22,9 +26,36 @@ public record ClusterSpec(
         int ledgerShards,
         Salting salting,
         long hashKey,
-        int segmentRows) {
-
+        int segmentRows,
+        @Since(3) @Nullable List<Birth> births) {
     private static final int SERIES_LENGTH = 8;
+
+    public ClusterSpec(
+            String clusterId,
+            long createdAtMs,
+            boolean manualClock,
+            BillingCalendar calendar,
+            String currency,
+            int currencyDigits,
+            int clickShards,
+            int ledgerShards,
+            Salting salting,
+            long hashKey,
+            int segmentRows) {
+        this(
+                clusterId,
+                createdAtMs,
+                manualClock,
+                calendar,
+                currency,
+                currencyDigits,
+                clickShards,
+                ledgerShards,
+                salting,
+                hashKey,
+                segmentRows,
+                null);
+    }
 
     /** Which ads a click shard sums before it sends them to the ledger. */
     public enum Salting {
@@ -44,6 +75,25 @@ public record ClusterSpec(
 
     /** The shards that the cluster was created with. A replica or a route asks its context for the current map. */
     public ShardMap initialMap() {
-        return ShardMap.initial(clickShards, ledgerShards);
+        return births == null
+                ? ShardMap.initial(clickShards, ledgerShards)
+                : ShardMap.initial(clickShards, ledgerShards, births);
+    }
+
+    /** The same for a cluster that begins with that later version of its map. */
+    public ClusterSpec grownTo(ShardMap map) {
+        return new ClusterSpec(
+                clusterId,
+                createdAtMs,
+                manualClock,
+                calendar,
+                currency,
+                currencyDigits,
+                clickShards,
+                ledgerShards,
+                salting,
+                hashKey,
+                segmentRows,
+                map.version() == 0 ? null : map.births());
     }
 }

@@ -7,4 +7,12 @@ public record KeyRange(long from, long end) {
     public boolean contains(long key) {
         return key >= from && key < end;
     }
+
+    public boolean containsClickId(String clickId) {
+        return contains(Partitions.keyOfClickId(clickId));
+    }
+
+    public long size() {
+        return end - from;
+    }
 }

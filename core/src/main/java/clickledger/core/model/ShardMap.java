@@ -1,6 +1,7 @@
 package clickledger.core.model;
 
 import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,17 +15,17 @@ import java.util.stream.Stream;
  * its id in every version, and a new one takes the next number, so an id says nothing of where its range lies. Immutable.
  */
 public final class ShardMap {
-    /** By the counts of click and ledger shards. Every request asks for its cluster's map. */
-    private static final Map<List<Integer>, ShardMap> INITIAL = new ConcurrentHashMap<>();
+    /** By what a cluster was created with. Every request asks for its cluster's map. */
+    private static final Map<List<?>, ShardMap> INITIAL = new ConcurrentHashMap<>();
 
-    private final long version;
+    private final List<Birth> births;
     private final Owners clicks;
     private final Owners ledgers;
     private final List<ShardId> allShards;
 
     /** @throws IllegalArgumentException unless the ranges of each kind hold every key exactly once, and none is empty */
-    public ShardMap(long version, ByShard<KeyRange> clickRanges, ByShard<KeyRange> ledgerRanges) {
-        this.version = version;
+    public ShardMap(List<Birth> births, ByShard<KeyRange> clickRanges, ByShard<KeyRange> ledgerRanges) {
+        this.births = births;
         clicks = new Owners(ShardId.Kind.CLICK, clickRanges);
         ledgers = new Owners(ShardId.Kind.LEDGER, ledgerRanges);
         allShards = Stream.of(clicks.byId, ledgers.byId, List.of(ShardId.CONTROL))
@@ -36,11 +37,71 @@ public final class ShardMap {
     public static ShardMap initial(int clickShards, int ledgerShards) {
         return INITIAL.computeIfAbsent(
                 List.of(clickShards, ledgerShards),
-                _ -> new ShardMap(0, evenRanges(clickShards), evenRanges(ledgerShards)));
+                _ -> new ShardMap(List.of(), evenRanges(clickShards), evenRanges(ledgerShards)));
     }
 
-    public long version() {
-        return version;
+    static ShardMap initial(int clickShards, int ledgerShards, List<Birth> births) {
+        ShardMap even = initial(clickShards, ledgerShards);
+        return INITIAL.computeIfAbsent(List.of(clickShards, ledgerShards, births), _ -> even.with(births));
+    }
+
+    /** How many shards have been born. */
+    public int version() {
+        return births.size();
+    }
+
+    /** In the order of the children's ids, which is also that of their stamps. */
+    public List<Birth> births() {
+        return births;
+    }
+
+    /** Whether that birth can be the next. */
+    public boolean leadsTo(Birth birth) {
+        return birth.child().equals(nextClickShard())
+                && has(birth.parent())
+                && rangeOf(birth.parent()).equals(birth.keys());
+    }
+
+    public ShardId nextClickShard() {
+        return ShardId.click(clickShards().size());
+    }
+
+    /** With as many of these births as follow each other from here. The others are passed over. */
+    public ShardMap with(List<Birth> later) {
+        ShardMap map = this;
+        for (Birth birth : later.stream()
+                .sorted(Comparator.comparingInt(each -> each.child().index()))
+                .toList()) {
+            if (map.leadsTo(birth)) {
+                map = new ShardMap(
+                        Stream.concat(map.births.stream(), Stream.of(birth)).toList(),
+                        map.clicks
+                                .ranges
+                                .with(birth.parent(), birth.keysOf(birth.parent()))
+                                .and(birth.keysOf(birth.child())),
+                        ledgers.ranges);
+            }
+        }
+        return map;
+    }
+
+    /** With only the shards that can have stored a row before that stamp. */
+    public ShardMap before(long stampMs) {
+        return initial(clickShards().size() - births.size(), ledgerShards().size())
+                .with(births.stream().filter(birth -> birth.stampMs() < stampMs).toList());
+    }
+
+    /** The births that a click shard's history has. */
+    public Ancestry ancestryOf(ShardId shard) {
+        List<Birth> passed = new ArrayList<>();
+        ShardId storer = shard;
+        for (Birth birth : births.reversed()) {
+            if (birth.child().equals(storer) || birth.parent().equals(storer)) {
+                passed.addFirst(birth);
+                storer = birth.parent();
+            }
+        }
+        return new Ancestry(shard, passed);
     }
 
     /** In the order of their ids. */

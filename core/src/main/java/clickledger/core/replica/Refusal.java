@@ -1,5 +1,6 @@
 package clickledger.core.replica;
 
+import clickledger.core.io.Since;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -13,7 +14,10 @@ public final class Refusal extends RuntimeException {
         UNKNOWN,
         INVALID,
         NOT_FOUND,
-        CONFLICT
+        CONFLICT,
+        /** A click shard has handed over some of the keys that the request is for. */
+        @Since(3)
+        MOVED
     }
 
     private final Code code;

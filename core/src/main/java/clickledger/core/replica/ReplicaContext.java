@@ -72,7 +72,7 @@ public interface ReplicaContext extends Mends {
     /**
      * Hands the checkpoint over. The host stores it and trims the log once other replicas have made the same, so a restart
      * may still begin at an earlier one. Its files must be finished. One save at a time; a file that only earlier
-     * checkpoints name may be deleted once the future completes.
+     * checkpoints name may be deleted once the future completes. The host puts off the deletion of one that it still needs.
      */
     CompletableFuture<Done> save(Checkpoint checkpoint);
 
@@ -98,6 +98,20 @@ public interface ReplicaContext extends Mends {
      * @param mayStore asked once, on any thread, when all bytes are here. If it says no, the fetch fails and replaces nothing
      */
     CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore);
+
+    /**
+     * Copies those of a checkpoint's files into {@link #files} that are not there yet, from any replica of the parent or of this shard.
+     *
+     * @param urgent whether it may use the disk's reserve
+     */
+    default CompletableFuture<Done> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** If another replica has a checkpoint at this index or a later one, this one stops, and starts again from a copy of that. */
+    default CompletableFuture<Done> skipToCheckpoint(long index) {
+        throw new UnsupportedOperationException();
+    }
 
     /** The nodes whose replicas vote now. */
     List<Integer> voters();

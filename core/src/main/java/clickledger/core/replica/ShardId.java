@@ -4,6 +4,9 @@ import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Names one replicated group: {@code click-0}, {@code ledger-2} or {@code control-0}. */
 public record ShardId(Kind kind, int index) {
@@ -11,6 +14,8 @@ public record ShardId(Kind kind, int index) {
 
     /** By their numbers in messages. */
     private static final List<Kind> KINDS = List.of(Kind.CLICK, Kind.LEDGER, Kind.CONTROL);
+
+    private static final Pattern CLICK_NAME = Pattern.compile("click-(0|[1-9][0-9]{0,5})");
 
     /** What a shard holds. */
     public enum Kind {
@@ -30,6 +35,12 @@ public record ShardId(Kind kind, int index) {
 
     public static ShardId click(int index) {
         return new ShardId(Kind.CLICK, index);
+    }
+
+    /** The click shard that has this name, if it is such a name. */
+    public static Optional<ShardId> clickNamed(String name) {
+        Matcher matcher = CLICK_NAME.matcher(name);
+        return matcher.matches() ? Optional.of(click(Integer.parseInt(matcher.group(1)))) : Optional.empty();
     }
 
     public static ShardId ledger(int index) {

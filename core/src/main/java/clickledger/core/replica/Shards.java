@@ -1,6 +1,8 @@
 package clickledger.core.replica;
 
+import clickledger.core.model.ShardMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches any shard or node of the cluster. Futures fail with a {@link Refusal}, at the latest after the timeout. */
@@ -30,5 +32,10 @@ public interface Shards {
     /** Whether the node answered its last heartbeat. Only a hint too. */
     default boolean isUp(int node) {
         return true;
+    }
+
+    /** The map as this node has heard it, if it hears of any. Only a hint too: the shards' own logs decide who owns a key. */
+    default Optional<ShardMap> heardMap() {
+        return Optional.empty();
     }
 }

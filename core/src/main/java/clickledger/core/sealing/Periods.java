@@ -179,8 +179,9 @@ public final class Periods implements Concern {
         return readSeals(request.period(), request.period() + 1)
                 .thenCombine(
                         new SealBasis(control).requireKept(chain, List.of(request.shard())),
-                        (found, _) -> new Judged.Sealed(
-                                found.getFirst().archives().get(request.shard()).judged()));
+                        (found, _) -> found.getFirst().archives())
+                .thenApply(cuts -> new Judged.Sealed(
+                        cuts.has(request.shard()) ? cuts.get(request.shard()).judged() : null));
     }
 
     private int today() {

@@ -6,7 +6,11 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.mending.Judged;
+import clickledger.core.model.Ancestry;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,18 @@ public record Seal(
         @Since(2) boolean statesDays,
         @Since(3) @Nullable Credits credits) {
 
+    /** The shards that there were at its cut. */
+    public ShardMap shardMap(ClusterSpec spec) {
+        return spec.initialMap().before(cutMs).with(births());
+    }
+
+    /** With repeats. */
+    List<Birth> births() {
+        return archives.values().stream()
+                .flatMap(cut -> cut.birthsOrNone().stream())
+                .toList();
+    }
+
     /** Whether it has the hashes of the invoices and of the evidence. */
     public boolean commitsToTables() {
         return rulesVersion != null;
@@ -59,6 +75,7 @@ public record Seal(
      * @param rowsDigest the sum of the digests of the period's own segments, from the position {@code rowsDigestFrom} on
      * @param carried the older rows that it looked up, in files that are not in that list
      * @param judged for the shard's replicas to check themselves by. The document and its hash leave it out
+     * @param births those of the shard's {@link Ancestry} before the cut; null if there are none
      */
     public record ArchiveCut(
             long cutPosition,
@@ -69,7 +86,12 @@ public record Seal(
             @Since(1) @Nullable Long rowsDigestFrom,
             @Since(1) @Nullable Long rowsDigest,
             @Since(1) @Nullable List<CarriedFile> carried,
-            @Since(1) @Nullable Judged judged) {}
+            @Since(1) @Nullable Judged judged,
+            @Since(3) @Nullable List<Birth> births) {
+        public List<Birth> birthsOrNone() {
+            return births == null ? List.of() : births;
+        }
+    }
 
     /** The period's credits and charges, whose numbers run on from {@code firstNumber}. They are no part of its cost. */
     public record Credits(long firstNumber, CreditSum sum, String sha256) {}

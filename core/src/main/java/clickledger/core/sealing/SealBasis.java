@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,11 +62,15 @@ final class SealBasis {
 
     /** Fails unless every shard stands behind the newest seal, and withdraws it if one has lost its part. */
     CompletableFuture<Done> requireKept(SealChain chain) {
+        Seal newest = chain.last();
         return requireKept(
                 chain,
-                context.shardMap().allShards().stream()
-                        .filter(shard -> !shard.equals(ShardId.CONTROL))
-                        .toList());
+                newest == null
+                        ? List.of()
+                        : Stream.concat(
+                                        newest.archives().shards(ShardId.Kind.CLICK).stream(),
+                                        newest.ledgers().shards(ShardId.Kind.LEDGER).stream())
+                                .toList());
     }
 
     /** The same for some shards. */
@@ -74,7 +79,12 @@ final class SealBasis {
         if (newest == null || !newest.clusterId().equals(context.spec().clusterId())) {
             return completedFuture(Done.DONE);
         }
-        return each(shards, shard -> confirmed(shard, asked -> keeps(asked, newest, chain)))
+        return each(
+                        shards,
+                        shard -> shard.kind() == ShardId.Kind.CLICK
+                                        && !newest.archives().has(shard)
+                                ? completedFuture(true)
+                                : confirmed(shard, asked -> keeps(asked, newest, chain)))
                 .thenCompose(kept -> kept.contains(false)
                         ? withdraw(newest, shards.get(kept.indexOf(false)))
                         : completedFuture(Done.DONE));
@@ -133,6 +143,9 @@ final class SealBasis {
      */
     private CompletableFuture<Boolean> hasCarried(Asked asked, Seal newest, SealChain chain) {
         for (Seal seal : chain.seals().reversed()) {
+            if (!seal.archives().has(asked.shard())) {
+                break;
+            }
             if (!seal.equals(newest) && !(seal.statesDays() && seal.clusterId().equals(newest.clusterId()))) {
                 break;
             }

@@ -6,6 +6,7 @@ import clickledger.core.backup.Gap;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,6 +59,9 @@ public final class SealDocument {
                 shard.put("rows_digest_from", cut.rowsDigestFrom())
                         .put("rows_digest", HexFormat.of().toHexDigits(cut.rowsDigest()));
             }
+            if (cut.births() != null) {
+                writeBirths(shard.putArray("hand_overs"), cut.births());
+            }
             if (cut.carried() != null) {
                 writeCarried(shard.putArray("carried"), cut.carried());
             }
@@ -87,7 +91,7 @@ public final class SealDocument {
 
     /** The oldest that can hold it, so that an older verifier refuses only what it can't check. */
     private static int formatOf(Seal seal) {
-        if (seal.credits() != null) {
+        if (seal.credits() != null || !seal.births().isEmpty()) {
             return 3;
         }
         return seal.commitsToTables() ? 2 : 1;
@@ -127,6 +131,17 @@ public final class SealDocument {
                 .put("complete_through_ms", gap.completeThroughMs())
                 .put("accepted_by", gap.acceptedBy())
                 .put("accepted_at_ms", gap.acceptedAtMs()));
+    }
+
+    private static void writeBirths(ArrayNode into, List<Birth> births) {
+        births.forEach(birth -> into.addObject()
+                .put("parent", birth.parent().index())
+                .put("child", birth.child().index())
+                .put("from_key", birth.keys().from())
+                .put("border_key", birth.border())
+                .put("end_key", birth.keys().end())
+                .put("stamp_ms", birth.stampMs())
+                .put("position", birth.position()));
     }
 
     private static void writeCarried(ArrayNode into, List<CarriedFile> files) {

@@ -13,6 +13,7 @@ import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -46,10 +47,11 @@ final class Sealer {
     private final TermScope term;
     private final Waits waits;
     private final List<ShardId> ledgers;
-    private final List<Recounter> recounters;
-    private final Adjuster adjuster;
     private final SealBasis basis;
     private final CreditBilling credits;
+    private ShardMap map;
+    private List<Recounter> recounters = List.of();
+    private Adjuster adjuster;
     private boolean prepared;
 
     Sealer(
@@ -68,12 +70,35 @@ final class Sealer {
         this.term = new TermScope(context.loop());
         this.waits = new Waits(context.loop(), term);
         this.ledgers = context.shardMap().ledgerShards();
-        this.recounters = context.shardMap().clickShards().stream()
-                .map(shard -> new Recounter(context, shard, period, null))
-                .toList();
+
         this.basis = new SealBasis(control);
         this.credits = new CreditBilling(context, credits, period, chain.last(), waits);
-        this.adjuster = new Adjuster(context, period, waits, recounters);
+        ask(context.shardMap().before(context.spec().calendar().cutMs(period)));
+    }
+
+    /** The shards that it has asked so far keep their recounters, and so the work that is done. */
+    private void ask(ShardMap shards) {
+        map = shards;
+        List<Recounter> known = recounters;
+        recounters = map.clickShards().stream()
+                .map(shard -> shard.index() < known.size()
+                        ? known.get(shard.index())
+                        : new Recounter(context, shard, period, null))
+                .toList();
+        adjuster = new Adjuster(context, period, waits, recounters);
+    }
+
+    /** A node's map only saves a round, and tells of a birth that both its shards have lost. */
+    private void askThoseHeardOf() {
+        askIfMore(map.with(context.shardMap()
+                .before(context.spec().calendar().cutMs(period))
+                .births()));
+    }
+
+    private void askIfMore(ShardMap shards) {
+        if (shards.version() > map.version()) {
+            ask(shards);
+        }
     }
 
     void start() {
@@ -95,6 +120,7 @@ final class Sealer {
         }
         if (!prepared && leftMs <= Math.min(HEAD_START_MS, calendar.graceMs())) {
             prepared = true;
+            askThoseHeardOf();
             recounters.forEach(Recounter::prepare);
         }
         term.schedule(CLOCK_POLL_MS, this::awaitCut);
@@ -110,6 +136,7 @@ final class Sealer {
     }
 
     private CompletableFuture<Object> round() {
+        askThoseHeardOf();
         CompletableFuture<List<Result>> recounts =
                 each(recounters, recounter -> waits.until("the recount of " + recounter.shard(), recounter::result));
         CompletableFuture<List<PartitionSums>> sums = each(
@@ -122,6 +149,8 @@ final class Sealer {
     }
 
     private CompletableFuture<Object> compare(ByShard<Result> recounts, ByShard<PartitionSums> billed) {
+        askIfMore(Cover.toldBy(map, recounts));
+        Cover.require(map, recounts);
         Differences<Integer> partitions = new Differences<>(Comparator.<Integer>naturalOrder());
         recounts.values()
                 .forEach(result -> result.partitions()

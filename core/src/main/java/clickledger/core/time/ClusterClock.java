@@ -3,10 +3,12 @@ package clickledger.core.time;
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -97,12 +99,13 @@ public final class ClusterClock implements Concern {
     }
 
     private CompletableFuture<?> handOn() {
-        return Futures.each(replica.shardMap().clickShards(), this::handTo);
+        ShardMap map = replica.shardMap();
+        return Futures.each(map.clickShards(), shard -> handTo(map, shard));
     }
 
-    private CompletableFuture<Done> handTo(ShardId shard) {
+    private CompletableFuture<Done> handTo(ShardMap map, ShardId shard) {
         return replica.shards()
-                .callLeader(shard, new AdvanceClock(manualMs), HAND_ON_TIMEOUT_MS)
+                .callLeader(shard, OfKeys.in(map, shard, new AdvanceClock(manualMs)), HAND_ON_TIMEOUT_MS)
                 .exceptionally(failure -> {
                     planRetry();
                     throw new Refusal(

@@ -67,7 +67,7 @@ class ShardMapTest {
                 ranges.set(parent, new KeyRange(whole.from(), border));
                 ranges.add(new KeyRange(border, whole.end()));
             }
-            ShardMap map = new ShardMap(ranges.size() - 1, ByShard.inIdOrder(ranges), ONE_SHARD);
+            ShardMap map = new ShardMap(List.of(), ByShard.inIdOrder(ranges), ONE_SHARD);
             for (int id = 0; id < ranges.size(); id++) {
                 assertThat(map.clickShardOfKey(ranges.get(id).from())).isEqualTo(ShardId.click(id));
                 assertThat(map.clickShardOfKey(ranges.get(id).end() - 1)).isEqualTo(ShardId.click(id));
@@ -96,8 +96,10 @@ class ShardMapTest {
                 List.of(new KeyRange(0, 5), new KeyRange(6, end)),
                 List.of(new KeyRange(0, 6), new KeyRange(5, end)),
                 List.of(new KeyRange(0, 0), KeyRange.ALL))) {
-            assertThatIllegalArgumentException().isThrownBy(() -> new ShardMap(1, ByShard.inIdOrder(wrong), ONE_SHARD));
-            assertThatIllegalArgumentException().isThrownBy(() -> new ShardMap(1, ONE_SHARD, ByShard.inIdOrder(wrong)));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new ShardMap(List.of(), ByShard.inIdOrder(wrong), ONE_SHARD));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new ShardMap(List.of(), ONE_SHARD, ByShard.inIdOrder(wrong)));
         }
     }
 

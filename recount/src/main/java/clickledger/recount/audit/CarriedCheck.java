@@ -146,7 +146,7 @@ final class CarriedCheck {
                                 == sealed.rows(),
                 name,
                 "doesn't hold the " + sealed.rows() + " whole rows that the seal gives it");
-        ShardShare share = new ShardShare(shard, export.seal().clickShards().size());
+        ShardShare share = export.seal().clickShare(shard);
         require(
                 FileContents.read(database, kind, rows(kind), share).values().stream()
                         .allMatch(found -> found.strays() == 0),

@@ -4,12 +4,14 @@ import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
 import clickledger.recount.Hashing;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.ShardShare;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Rebuilds one click shard's manifest from the exported files themselves, so that nothing but the seal is believed. */
 final class ExportedArchive {
@@ -29,8 +31,12 @@ final class ExportedArchive {
         }
         List<String> names = List.copyOf(hashes.keySet());
         Set<String> stems = new HashSet<>();
+        ShardShare share = export.seal().clickShare(shard);
+        String storers = share.handOvers().stream()
+                .map(handOver -> "|" + handOver.parent())
+                .collect(Collectors.joining("", "(" + shard, ")"));
         for (String name : names) {
-            boolean named = name.matches("(attempts|verdicts)-click-" + shard + "-\\d{10}-[0-9a-f]+\\.parquet");
+            boolean named = name.matches("(attempts|verdicts)-click-" + storers + "-\\d{10}-[0-9a-f]+\\.parquet");
             if (!named || !stems.add(stem(name))) {
                 throw new BrokenArchiveException(folder + name, "is not named like a file of the archive");
             }
@@ -58,7 +64,7 @@ final class ExportedArchive {
             segments.merge(half.number(), half, ExportedArchive::join);
         });
         SegmentFiles last = segments.lastEntry().getValue();
-        if (last.lastStampMs() >= export.seal().borders().firstStampMs()
+        if (last.lastStampMs() >= Math.max(export.seal().borders().firstStampMs(), share.fromMs())
                 && last.endPosition() != sealed.cutPosition()) {
             throw new BrokenArchiveException(
                     folder, "ends at position " + last.endPosition() + ", but its cut is at " + sealed.cutPosition());

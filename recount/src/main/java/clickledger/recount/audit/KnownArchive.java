@@ -1,6 +1,7 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.HandOver;
 import clickledger.recount.SegmentFiles;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -23,10 +24,18 @@ final class KnownArchive {
     void add(Export export, int shard, List<SegmentFiles> segments) {
         LocalDate period = export.seal().period();
         SortedMap<Long, SegmentFiles> known = shards.computeIfAbsent(shard, _ -> new TreeMap<>());
+        for (HandOver birth : export.seal().clickShare(shard).handOvers()) {
+            if (birth.child() == shard) {
+                segments(birth.parent()).stream()
+                        .filter(segment -> segment.endPosition() <= birth.position())
+                        .forEach(inherited -> known.merge(inherited.number(), inherited, ExportedArchive::join));
+            }
+        }
         for (SegmentFiles segment : segments) {
             for (SegmentFiles.File file : segment.files()) {
-                Copy first =
-                        firstCopies.putIfAbsent(ExportedArchive.stem(file.name()), new Copy(period, file.sha256()));
+                // Without its folder, since an inherited file is in its storer's too.
+                String name = file.name().substring(file.name().indexOf('/') + 1);
+                Copy first = firstCopies.putIfAbsent(ExportedArchive.stem(name), new Copy(period, file.sha256()));
                 if (first != null && !first.sha256().equals(file.sha256())) {
                     throw new BrokenArchiveException(
                             file.name(),

@@ -90,7 +90,7 @@ final class RecountCheck {
     }
 
     private PeriodRecount open(int shard, OldRows.Carried carried) {
-        ShardShare share = new ShardShare(shard, seal.clickShards().size());
+        ShardShare share = seal.clickShare(shard);
         return new PeriodRecount(seal.borders(), share, export::path, limits, scratch.resolve("work"), carried);
     }
 

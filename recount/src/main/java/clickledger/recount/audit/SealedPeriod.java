@@ -1,12 +1,15 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.HandOver;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.Rules;
+import clickledger.recount.ShardShare;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +69,12 @@ public record SealedPeriod(
             String filesSha256,
             @Nullable Long rowsDigestFrom,
             @Nullable String rowsDigest,
-            @Nullable List<CarriedFile> carried) {
+            @Nullable List<CarriedFile> carried,
+            @Nullable List<HandOver> handOvers) {
+        List<HandOver> handOversOrNone() {
+            return Objects.requireNonNullElse(handOvers, List.of());
+        }
+
         /** An export of format 1 has the whole files instead. */
         List<CarriedFile> carriedFiles() {
             return Objects.requireNonNullElse(carried, List.of());
@@ -85,7 +93,7 @@ public record SealedPeriod(
             @Nullable String invoicesRoot,
             @Nullable String evidenceSha256) {}
 
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final long DAY_MS = 86_400_000;
     private static final int SERIES_LENGTH = 8;
     private static final JsonMapper JSON = JsonMapper.builder()
@@ -132,6 +140,22 @@ public record SealedPeriod(
                             : startsMs.getLast() - unevenDays.getOrDefault(day, DAY_MS));
         }
         return startsMs;
+    }
+
+    /** Each has the number that follows its elder's. */
+    List<HandOver> handOvers() {
+        return clickShards.stream()
+                .flatMap(shard -> shard.handOversOrNone().stream())
+                .distinct()
+                .sorted(Comparator.comparingInt(HandOver::child))
+                .toList();
+    }
+
+    ShardShare clickShare(int shard) {
+        return new ShardShare(
+                shard,
+                clickShards.size() - handOvers().size(),
+                clickShards.get(shard).handOversOrNone());
     }
 
     PeriodBorders borders() {

@@ -113,6 +113,7 @@ public final class Verifier {
 
     private Verified verify(Export export, KnownArchive known, Scratch scratch) {
         SealedPeriod seal = export.seal();
+        CoverCheck.run(seal);
         try (Database database = open(scratch)) {
             new ShapeCheck(export, database).run();
         }

@@ -1,5 +1,6 @@
 package clickledger.server.audit;
 
+import clickledger.core.model.ShardMap;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Reconciliation;
@@ -85,8 +86,7 @@ public final class FindingRoutes {
                         .paged()
                         .json(Conflicts.class, call -> {
                             Listing listing = listing(call, true);
-                            return list(call, listing)
-                                    .thenApply(next -> new Conflicts(listing.conflicts(), encode(next)));
+                            return list(call, listing).thenApply(next -> new Conflicts(listing.conflicts(), next));
                         }),
                 Route.get("/v1/periods/{period}/unmatched", "The verdicts that a sealed period reports as unmatched")
                         .audited()
@@ -95,7 +95,7 @@ public final class FindingRoutes {
                         .json(UnmatchedVerdicts.class, call -> {
                             Listing listing = listing(call, false);
                             return list(call, listing)
-                                    .thenApply(next -> new UnmatchedVerdicts(listing.verdicts(), encode(next)));
+                                    .thenApply(next -> new UnmatchedVerdicts(listing.verdicts(), next));
                         }));
     }
 
@@ -104,17 +104,19 @@ public final class FindingRoutes {
     }
 
     /** Fills the listing, and gives where the next page starts. */
-    private CompletableFuture<LogCursor> list(Call call, Listing listing) {
-        LogCursor from = LogCursor.of(call, node.shardMap());
+    private CompletableFuture<@Nullable String> list(Call call, Listing listing) {
         return seals.of(listing.period()).thenCompose(seal -> {
+            ShardMap map = seal.shardMap(node.spec());
+            LogCursor from = LogCursor.of(call, map);
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(new FindingSources(node.shards()), listing, none ? LogCursor.end(node.shardMap()) : from);
+            return fill(new FindingSources(node.shards()), map, listing, none ? LogCursor.end(map) : from)
+                    .thenApply(next -> next.encode(map));
         });
     }
 
-    private CompletableFuture<LogCursor> fill(FindingSources sources, Listing listing, LogCursor at) {
-        if (at.isEnd(node.shardMap()) || listing.room() == 0) {
+    private CompletableFuture<LogCursor> fill(FindingSources sources, ShardMap map, Listing listing, LogCursor at) {
+        if (at.isEnd(map) || listing.room() == 0) {
             return CompletableFuture.completedFuture(at);
         }
         ShardId shard = ShardId.click(at.shard());
@@ -124,16 +126,12 @@ public final class FindingRoutes {
             page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
             page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
             if (listing.room() > 0) {
-                return fill(sources, listing, at.nextShard());
+                return fill(sources, map, listing, at.nextShard(map));
             }
             long last = listing.ofConflicts()
                     ? page.conflicts().getLast().position()
                     : page.unmatched().getLast().position();
-            return CompletableFuture.completedFuture(new LogCursor(at.shard(), last + 1));
+            return CompletableFuture.completedFuture(at.movedTo(last + 1));
         });
-    }
-
-    private @Nullable String encode(LogCursor next) {
-        return next.encode(node.shardMap());
     }
 }

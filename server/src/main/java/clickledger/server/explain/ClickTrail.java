@@ -7,6 +7,7 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.model.Ancestry;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Futures;
@@ -48,8 +49,12 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
             @Nullable Invoice invoice) {}
 
     CompletableFuture<ExplainedClick> follow(String clickId, @Nullable Long eventTimeMs) {
-        ShardId shard = node.shardMap().clickShardOf(clickId);
-        return node.ask(shard, new ChangeReads.ReadChanges(clickId, eventTimeMs))
+        return node.byMap(map -> follow(map.ancestryOf(map.clickShardOf(clickId)), clickId, eventTimeMs));
+    }
+
+    /** Each change reached the ledger from the shard that stored its row. */
+    private CompletableFuture<ExplainedClick> follow(Ancestry owner, String clickId, @Nullable Long eventTimeMs) {
+        return node.ask(owner.shard(), new ChangeReads.ReadChanges(clickId, eventTimeMs))
                 .thenCompose(found -> seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
                         .thenCompose(open -> {
                             Change counted = found.changes().getFirst();
@@ -59,7 +64,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                             change -> billed(
                                                     change,
                                                     found.restored() && change.equals(counted),
-                                                    shard,
+                                                    owner.storerOfPosition(change.position()),
                                                     open.period()))
                                     .thenApply(changes -> new ExplainedClick(
                                             clickId,

@@ -195,16 +195,14 @@ public final class StoryRoutes {
     private CompletableFuture<VerdictList> verdicts(Call call) {
         String clickId = clickId(call);
         return node.forCall(call)
-                .ask(
-                        node.shardMap().clickShardOf(clickId),
-                        new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
+                .askOwner(clickId, new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }
 
     private CompletableFuture<Story> story(Call call) {
         String clickId = clickId(call);
         return node.forCall(call)
-                .ask(node.shardMap().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
+                .askOwner(clickId, new ReadStory(clickId, call.optionalTimeMs("event_time")))
                 .thenApplyAsync(story -> Story.of(clickId, story), RenderPool.EXECUTOR);
     }
 }

@@ -6,6 +6,8 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
 import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
@@ -129,25 +131,26 @@ public final class RawClickRoutes {
         TimeRange range = LedgerQueries.range(call);
         ClickFilter filter =
                 new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
-        return fill(call, new Page(call), filter, LogCursor.of(call, node.shardMap()), SEARCHES_A_PAGE);
+        return node.byMap(map -> fill(call, map, new Page(call), filter, LogCursor.of(call, map), SEARCHES_A_PAGE));
     }
 
     private CompletableFuture<RawClicks> fill(
-            Call call, Page page, ClickFilter filter, LogCursor at, int searchesLeft) {
-        if (at.isEnd(node.shardMap()) || page.wantedRows() == 0 || searchesLeft == 0) {
-            return CompletableFuture.completedFuture(new RawClicks(page.rows, at.encode(node.shardMap())));
+            Call call, ShardMap map, Page page, ClickFilter filter, LogCursor at, int searchesLeft) {
+        if (at.isEnd(map) || page.wantedRows() == 0 || searchesLeft == 0) {
+            return CompletableFuture.completedFuture(new RawClicks(page.rows, at.encode(map)));
         }
         Search.SelectAttempts search = new Search.SelectAttempts(
                 filter, at.position(), Long.MAX_VALUE, page.wantedRows(), node.allows(FormatGate.VOID_STATES));
+        ShardId shard = ShardId.click(at.shard());
         return node.forCall(call)
-                .ask(ShardId.click(at.shard()), search)
+                .ask(shard, OfKeys.in(map, shard, search))
                 .thenComposeAsync(
                         found -> {
                             RawClick.of(found).forEach(page::add);
                             LogCursor next = found.nextPosition() == Long.MAX_VALUE
-                                    ? at.nextShard()
-                                    : new LogCursor(at.shard(), found.nextPosition());
-                            return fill(call, page, filter, next, searchesLeft - 1);
+                                    ? at.nextShard(map)
+                                    : at.movedTo(found.nextPosition());
+                            return fill(call, map, page, filter, next, searchesLeft - 1);
                         },
                         RenderPool.EXECUTOR);
     }

@@ -12,6 +12,7 @@ import clickledger.core.fraud.RuleTerms;
 import clickledger.core.io.Cursors;
 import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -289,9 +290,9 @@ public final class RuleRoutes {
             return CompletableFuture.completedFuture(Map.of());
         }
         Search.ReadWithdrawals read = new Search.ReadWithdrawals(salts);
-        return Futures.each(
-                        node.shardMap().clickShards(),
-                        shard -> node.shards().callLeader(shard, read, WITHDRAWALS_TIMEOUT_MS))
+        return node.byMap(map -> Futures.each(
+                        map.clickShards(),
+                        shard -> node.shards().callLeader(shard, OfKeys.in(map, shard, read), WITHDRAWALS_TIMEOUT_MS)))
                 .thenApply(shards -> shards.stream()
                         .flatMap(shard -> shard.rules().stream())
                         .collect(Collectors.toMap(Withdrawn::salt, rule -> rule, Withdrawn::plus)))

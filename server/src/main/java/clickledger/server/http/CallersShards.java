@@ -1,10 +1,12 @@
 package clickledger.server.http;
 
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The shards as one client's read reaches them: in its token's turn, and only while it is wanted. */
@@ -27,6 +29,11 @@ record CallersShards(Shards shards, Call call) implements Shards {
     @Override
     public List<Integer> servingNodes(ShardId shard) {
         return shards.servingNodes(shard);
+    }
+
+    @Override
+    public Optional<ShardMap> heardMap() {
+        return shards.heardMap();
     }
 
     /** The control shard answers from memory. */

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -38,7 +39,7 @@ public record NodeServices(
     public static final long READ_TIMEOUT_MS = 4_000;
 
     public ShardMap shardMap() {
-        return spec.initialMap();
+        return shards.heardMap().orElseGet(spec::initialMap);
     }
 
     public int self() {
@@ -68,6 +69,18 @@ public record NodeServices(
     /** Asks a shard's leader on behalf of a waiting client. */
     public <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
         return shards.callLeader(shard, request, READ_TIMEOUT_MS);
+    }
+
+    /** Does work that goes by the map. If a click shard refuses it for that, this node has a newer map by then, and does it once more. */
+    public <R> CompletableFuture<R> byMap(Function<ShardMap, CompletableFuture<R>> work) {
+        return work.apply(shardMap())
+                .exceptionallyCompose(failure -> Refusal.of(failure).code() == Refusal.Code.MOVED
+                        ? work.apply(shardMap())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    public <R> CompletableFuture<R> askOwner(String clickId, Request<R> request) {
+        return byMap(map -> ask(map.clickShardOf(clickId), request));
     }
 
     public <R> CompletableFuture<R> askLedger(long advertiserId, Request<R> request) {

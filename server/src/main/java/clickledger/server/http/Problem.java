@@ -64,7 +64,7 @@ public final class Problem extends RuntimeException {
     public static Problem of(Refusal refusal) {
         String detail = String.valueOf(refusal.getMessage());
         return switch (refusal.code()) {
-            case NOT_LEADER, UNAVAILABLE, UNKNOWN -> unavailable(detail);
+            case NOT_LEADER, UNAVAILABLE, UNKNOWN, MOVED -> unavailable(detail);
             case OVERLOADED -> overloaded(detail);
             case INVALID -> invalid(detail);
             case NOT_FOUND -> notFound(detail);

@@ -170,7 +170,7 @@ public record WriteAnswer(
         static ItemResult retry(int index, Refusal refusal) {
             Code code = switch (refusal.code()) {
                 case OVERLOADED -> Code.OVERLOADED;
-                case UNAVAILABLE, NOT_LEADER -> Code.UNAVAILABLE;
+                case UNAVAILABLE, NOT_LEADER, MOVED -> Code.UNAVAILABLE;
                 // Any other refusal makes no promise that nothing was stored.
                 case UNKNOWN, INVALID, NOT_FOUND, CONFLICT -> Code.UNKNOWN;
             };

@@ -55,8 +55,7 @@ public final class Replicas {
     }
 
     private static LedgerLimits ledgerLimits(NodeConfig config) {
-        int shards = config.spec().initialMap().ledgerShards().size();
-        return LedgerLimits.forHeap(sharedHeapBytes(config), replicasPerNode(config, shards));
+        return LedgerLimits.forHeap(sharedHeapBytes(config), replicasPerNode(config, ShardId.Kind.LEDGER));
     }
 
     /** What the shares of segments and of ledgers are taken from. They would not fit a small heap beside the fixed needs. */
@@ -66,12 +65,16 @@ public final class Replicas {
     }
 
     private static int clickReplicasPerNode(NodeConfig config) {
-        return replicasPerNode(config, config.spec().initialMap().clickShards().size());
+        return replicasPerNode(config, ShardId.Kind.CLICK);
     }
 
-    private static int replicasPerNode(NodeConfig config, int shards) {
+    /** It counts the click shards that are yet to be born, since a running replica keeps its share. */
+    private static int replicasPerNode(NodeConfig config, ShardId.Kind kind) {
         try {
             Roster roster = RosterCopy.read(config);
+            int shards = Math.max(
+                    roster.shardMap(config.spec()).shards(kind).size(),
+                    kind == ShardId.Kind.CLICK ? roster.growthOrNone().wantedShards() : 0);
             return Math.ceilDiv(shards * roster.replicas(), roster.seats().size());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

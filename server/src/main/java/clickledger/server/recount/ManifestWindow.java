@@ -7,6 +7,7 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.model.Ancestry;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.SegmentFiles;
@@ -29,11 +30,13 @@ final class ManifestWindow {
     private final long clusterStartMs;
     private final long cutMs;
     private long fromMs;
+    private Ancestry ancestry;
     private List<SegmentFiles> segments = List.of();
 
     ManifestWindow(LocalArchives archives, ShardId shard, ClusterSpec spec, int period) {
         this.archives = archives;
         this.shard = shard;
+        ancestry = new Ancestry(shard, List.of());
         clusterStartMs = spec.createdAtMs();
         cutMs = spec.calendar().cutMs(period);
         fromMs = spec.calendar().startMs(period) - USUAL_REACH_MS;
@@ -47,6 +50,11 @@ final class ManifestWindow {
                 .mapToLong(ArchivedSegment::firstStampMs)
                 .min()
                 .orElse(manifest.archivedThroughMs());
+    }
+
+    /** As of the last read. */
+    Ancestry ancestry() {
+        return ancestry;
     }
 
     /** All that was read, which ends with the last segment before the cut. */
@@ -79,6 +87,7 @@ final class ManifestWindow {
                 .join();
         segments = manifest.segments().stream().map(ManifestWindow::segment).toList();
         SegmentFiles.requireConsecutive(segments);
+        ancestry = manifest.ancestryOf(shard);
         return manifest;
     }
 

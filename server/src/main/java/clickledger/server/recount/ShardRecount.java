@@ -10,6 +10,7 @@ import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowKey;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -20,6 +21,7 @@ import clickledger.core.sealing.Seal;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.CarriedRows;
 import clickledger.recount.Counts;
+import clickledger.recount.HandOver;
 import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.OldRows;
@@ -39,6 +41,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +57,11 @@ final class ShardRecount implements AutoCloseable {
     private final LocalArchives archives;
     private final int period;
     private final PeriodRecount recount;
+
+    /** Of the rows from before its birth. They bill nothing here, but its replicas check and mend their copies of those decisions too. */
+    private final @Nullable PeriodRecount inherited;
+
+    private final int firstShards;
     private final ManifestWindow window;
     private final long firstStampMs;
     private final long cutMs;
@@ -62,19 +72,25 @@ final class ShardRecount implements AutoCloseable {
         this.archives = archives;
         this.period = period;
         BillingCalendar calendar = spec.calendar();
-        ShardShare shard = new ShardShare(id.index(), spec.clickShards());
+        firstShards = spec.clickShards();
         PeriodBorders borders =
                 new PeriodBorders(calendar.startMs(period), calendar.startMs(period + 1), calendar.graceMs());
-        this.firstStampMs = borders.firstStampMs();
+
         this.cutMs = borders.cutMs();
         this.window = new ManifestWindow(archives, id, spec, period);
-        this.recount = new PeriodRecount(
+        if (id.index() >= firstShards) {
+            var _ = window.refresh();
+        }
+        this.firstStampMs = Math.max(borders.firstStampMs(), share().fromMs());
+        Function<ShardShare, PeriodRecount> start = share -> new PeriodRecount(
                 borders,
-                shard,
+                share,
                 name -> archives.file(id, name),
                 limits,
                 scratch,
                 new OldRows.Indexed(scratch.resolve(INDEXES)));
+        this.recount = start.apply(share());
+        this.inherited = firstStampMs > borders.firstStampMs() ? start.apply(share().withInherited()) : null;
     }
 
     int period() {
@@ -83,7 +99,14 @@ final class ShardRecount implements AutoCloseable {
 
     /** Counts as far as this replica holds the archive without a gap. */
     ShardRecount advance() {
-        return reportingDamage(() -> recount.advance(window::since, window.refresh()));
+        return reportingDamage(() -> {
+            long heldThroughMs = window.refresh();
+            recount.update(share());
+            recount.advance(window::since, heldThroughMs);
+            if (inherited != null) {
+                inherited.advance(window::since, Math.min(heldThroughMs, firstStampMs));
+            }
+        });
     }
 
     /** Work for the next period, which would otherwise do it when it has less time. */
@@ -93,7 +116,9 @@ final class ShardRecount implements AutoCloseable {
 
     /** Counts up to the cut, or fails. */
     ShardRecount finish() {
-        if (advance().recount.throughMs() < cutMs) {
+        advance();
+        if (recount.throughMs() < cutMs
+                || (inherited != null && inherited.throughMs() < Math.min(firstStampMs, cutMs))) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this replica lacks segments from before the cut");
         }
         return this;
@@ -114,6 +139,7 @@ final class ShardRecount implements AutoCloseable {
                 .mapToLong(SegmentFiles::firstPosition)
                 .findFirst()
                 .orElse(cutPosition);
+        List<Birth> births = window.ancestry().before(cutMs).births();
         return new Result(
                 partitions,
                 amounts(recount.priorPeriods()),
@@ -130,7 +156,14 @@ final class ShardRecount implements AutoCloseable {
                         digestsFrom,
                         recount.rowsDigest(digestsFrom),
                         carriedFiles(),
-                        new Judged(recount.duplicatesDigest(), recount.voidsDigest())));
+                        new Judged(
+                                wholeHistory()
+                                        .mapToLong(PeriodRecount::duplicatesDigest)
+                                        .sum(),
+                                wholeHistory()
+                                        .mapToLong(PeriodRecount::voidsDigest)
+                                        .sum()),
+                        births.isEmpty() ? null : births));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {
@@ -156,7 +189,31 @@ final class ShardRecount implements AutoCloseable {
     }
 
     Judged.Duplicates duplicates(Judged.ListDuplicates request) {
-        return new Judged.Duplicates(recount.duplicates(request.fromPosition(), request.limit()));
+        return new Judged.Duplicates(wholeHistory()
+                .flatMapToLong(part -> LongStream.of(part.duplicates(request.fromPosition(), request.limit())))
+                .limit(request.limit())
+                .toArray());
+    }
+
+    /** In order. */
+    private Stream<PeriodRecount> wholeHistory() {
+        return Stream.concat(Stream.ofNullable(inherited), Stream.of(recount));
+    }
+
+    private ShardShare share() {
+        return new ShardShare(
+                id.index(),
+                firstShards,
+                window.ancestry().births().stream()
+                        .map(birth -> new HandOver(
+                                birth.parent().index(),
+                                birth.child().index(),
+                                birth.keys().from(),
+                                birth.border(),
+                                birth.keys().end(),
+                                birth.stampMs(),
+                                birth.position()))
+                        .toList());
     }
 
     private static PeriodRecount.Scope scope(Sealing.Scope scope) {
@@ -169,7 +226,7 @@ final class ShardRecount implements AutoCloseable {
 
     @Override
     public void close() {
-        recount.close();
+        wholeHistory().forEach(PeriodRecount::close);
     }
 
     private ShardRecount reportingDamage(Runnable work) {

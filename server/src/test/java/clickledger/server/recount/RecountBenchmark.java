@@ -92,7 +92,7 @@ final class RecountBenchmark {
 
         @Override
         public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
-            return CompletableFuture.completedFuture(new ArchiveManifest(segments, List.of(), throughMs, false));
+            return CompletableFuture.completedFuture(new ArchiveManifest(segments, List.of(), throughMs, false, null));
         }
 
         @Override

@@ -434,7 +434,7 @@ class RecountServiceTest {
                     .toList();
             wanted.forEach(segment -> described.add(segment.number()));
             return CompletableFuture.completedFuture(
-                    new ArchiveManifest(wanted, List.copyOf(missing), archivedThroughMs, false));
+                    new ArchiveManifest(wanted, List.copyOf(missing), archivedThroughMs, false, null));
         }
 
         @Override

@@ -114,9 +114,8 @@ public final class AwaitedFiles {
         if (origin != null) {
             return excuses(new Member(node, origin), named);
         }
-        List<Member> replicas = world.spec().initialMap().allShards().stream()
-                .map(shard -> new Member(node, shard))
-                .toList();
+        List<Member> replicas =
+                world.shards().stream().map(shard -> new Member(node, shard)).toList();
         return replicas.stream().anyMatch(replica -> excuses(replica, named))
                 && replicas.stream().allMatch(replica -> excuses(replica, named) || !lacks(replica, named));
     }

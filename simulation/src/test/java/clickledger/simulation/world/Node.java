@@ -279,7 +279,7 @@ public final class Node {
 
     /** Likewise, and it may have to mend files. */
     public void expectDamagedFiles() {
-        expectDamagedFiles(world.spec().initialMap().allShards());
+        expectDamagedFiles(world.shards());
     }
 
     private void expectDamagedFiles(List<ShardId> shards) {
@@ -297,7 +297,7 @@ public final class Node {
 
     /** As {@link #expectDamagedFiles}, but only the shards that have these paths may mend. */
     public void expectDamagedFilesAt(List<String> paths) {
-        expectDamagedFiles(world.spec().initialMap().allShards().stream()
+        expectDamagedFiles(world.shards().stream()
                 .filter(shard -> paths.stream().anyMatch(path -> path.startsWith(shard + "/")))
                 .toList());
     }

@@ -194,7 +194,7 @@ final class SteppingDisk {
     }
 
     private ShardId shardOf(String path) {
-        return program.node().world().spec().initialMap().allShards().stream()
+        return program.node().world().shards().stream()
                 .filter(shard -> path.startsWith(shard + "/"))
                 .findAny()
                 .orElseThrow();

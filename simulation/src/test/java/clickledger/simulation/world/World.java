@@ -9,6 +9,7 @@ import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -23,9 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster of simulated machines that run the shipping consensus, logs, disk identity and catch-up. It knows nothing of clicks. */
 public final class World {
@@ -44,7 +47,8 @@ public final class World {
     private final Replica.Factory replicas;
     private final Network network;
     private final List<Node> nodes = new ArrayList<>();
-    private final Map<ShardId, Group> groups = new LinkedHashMap<>();
+    private final List<Group> groups = new CopyOnWriteArrayList<>();
+    private final Map<ShardId, Group> unfounded = new LinkedHashMap<>();
     private final Founders founders = new Founders(this);
     private final AwaitedFiles awaitedFiles = new AwaitedFiles(this);
     private Consumer<Node> onEvent = _ -> {};
@@ -61,7 +65,7 @@ public final class World {
         this.replicas = replicas;
         network = new Network(scheduler);
         definition = define(spec, nodeCount, null);
-        spec.initialMap().allShards().forEach(shard -> groups.put(shard, new Group(this, shard)));
+        spec.initialMap().allShards().forEach(shard -> groups.add(new Group(this, shard)));
         IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id)));
         scheduler.after(0, () -> nodes.forEach(Node::start));
         new TimeBounds(this).watch();
@@ -164,12 +168,38 @@ public final class World {
         return node;
     }
 
+    /** Those that have been founded. */
     public Collection<Group> groups() {
-        return groups.values();
+        if (!unfounded.isEmpty()) {
+            Roster roster = roster();
+            ShardMap map = roster.shardMap(spec());
+            unfounded.values().removeIf(group -> {
+                boolean founded = group.hasHadLeader()
+                        || map.has(group.shard())
+                        || (group.shard().equals(map.nextClickShard())
+                                && !roster.growthOrNone().founders().isEmpty());
+                return founded && groups.add(group);
+            });
+        }
+        return groups;
     }
 
     public Group group(ShardId shard) {
-        return groups.get(shard);
+        return groups.stream()
+                .filter(group -> group.shard().equals(shard))
+                .findAny()
+                .orElseGet(() -> unfounded.computeIfAbsent(shard, _ -> new Group(this, shard)));
+    }
+
+    /** All that may have a replica somewhere. */
+    public List<ShardId> shards() {
+        return Stream.concat(groups.stream(), unfounded.values().stream())
+                .map(Group::shard)
+                .toList();
+    }
+
+    public ShardMap shardMap() {
+        return roster().shardMap(spec());
     }
 
     /** The newest roster that any running node has. */

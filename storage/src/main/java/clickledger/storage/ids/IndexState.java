@@ -62,6 +62,10 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
                 .toList();
     }
 
+    static long nextPositionOf(byte[] state) {
+        return Stored.parse(state).nextPosition();
+    }
+
     static List<FileRef> files(byte[] state) {
         return Stored.parse(state).lines().stream().map(StoredSegment::locator).toList();
     }

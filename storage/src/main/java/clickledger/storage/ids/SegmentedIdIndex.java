@@ -96,6 +96,11 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
+        public long nextPosition(byte[] state) {
+            return IndexState.nextPositionOf(state);
+        }
+
+        @Override
         public byte[] stateBefore(long segment, long position) {
             return new IndexState(new IndexState.Borders(segment, segment), position, List.of())
                     .write()

@@ -3,6 +3,7 @@ package clickledger.cluster.files.cold;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.Durable;
@@ -120,7 +121,7 @@ public final class ColdLabel {
 
     /** Earlier releases made no label, and the note may have been lost. */
     private static Optional<Path> folderOfAnyLink(NodeConfig config) throws IOException {
-        for (ShardId shard : config.spec().initialMap().allShards()) {
+        for (ShardId shard : config.shardsOn(new LocalDisk(config.dataDir()))) {
             Path folder = config.dataDir().resolve(shard + "/files");
             if (Files.isDirectory(folder) && Files.isReadable(folder)) {
                 try (Stream<Path> files = Files.list(folder)) {

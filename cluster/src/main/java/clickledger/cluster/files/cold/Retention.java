@@ -2,6 +2,7 @@ package clickledger.cluster.files.cold;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -11,7 +12,9 @@ import clickledger.core.replica.Shards;
 import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.time.GetClusterTime;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -34,6 +37,7 @@ public final class Retention implements AutoCloseable {
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("retention").daemon().factory());
+    private final NodeConfig config;
     private final ClusterSpec spec;
     private final long hotMs;
     private final Shards shards;
@@ -46,6 +50,7 @@ public final class Retention implements AutoCloseable {
     private volatile @Nullable String absence;
 
     Retention(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
+        this.config = config;
         this.shards = shards;
         spec = config.spec();
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
@@ -56,10 +61,8 @@ public final class Retention implements AutoCloseable {
                 config.coldDir(),
                 label,
                 spec.firstPeriod());
-        throughPeriod = spec.initialMap().allShards().stream()
-                .mapToInt(mover::movedThrough)
-                .max()
-                .orElseThrow();
+        throughPeriod =
+                shardsHere().stream().mapToInt(mover::movedThrough).max().orElseThrow();
     }
 
     public static Retention start(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
@@ -116,7 +119,7 @@ public final class Retention implements AutoCloseable {
     }
 
     void moveThrough(int period) throws InterruptedException {
-        for (ShardId shard : spec.initialMap().allShards()) {
+        for (ShardId shard : shardsHere()) {
             if (mover.hasFilesOf(shard)) {
                 move(shard, period);
             }
@@ -157,5 +160,13 @@ public final class Retention implements AutoCloseable {
 
     private <R> R ask(Request<R> request) throws InterruptedException, ExecutionException {
         return shards.callLeader(ShardId.CONTROL, request, TIMEOUT_MS).get();
+    }
+
+    private List<ShardId> shardsHere() {
+        try {
+            return config.shardsOn(new LocalDisk(config.dataDir()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

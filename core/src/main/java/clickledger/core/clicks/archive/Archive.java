@@ -3,6 +3,8 @@ package clickledger.core.clicks.archive;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.model.Ancestry;
+import clickledger.core.model.Birth;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -29,6 +31,11 @@ public final class Archive {
 
         /** The stamp of the open segment's first row, or the shard's present stamp if that segment is empty. */
         long rolledThroughMs();
+
+        /** Those of its {@link Ancestry}. */
+        default List<Birth> births() {
+            return List.of();
+        }
 
         /** Proposes an entry that, on every replica, calls {@link #apply}. */
         CompletableFuture<?> propose(Listing listing);
@@ -226,6 +233,7 @@ public final class Archive {
         ArchiveState state = catalog.state();
         Set<Long> lacking = Set.copyOf(copies.missing());
         long throughMs = archivedThroughMs();
+        List<Birth> births = owner.births();
         return context.loop().query(() -> {
             List<ArchivedSegment> segments = Stream.concat(
                             catalog.days().near(read, state.days()), state.listed().stream())
@@ -236,7 +244,12 @@ public final class Archive {
                     .map(ArchivedSegment::number)
                     .filter(lacking::contains)
                     .toList();
-            return new ArchiveManifest(segments, missing, throughMs, segments.size() == MANIFEST_PAGE_SEGMENTS);
+            return new ArchiveManifest(
+                    segments,
+                    missing,
+                    throughMs,
+                    segments.size() == MANIFEST_PAGE_SEGMENTS,
+                    births.isEmpty() ? null : births);
         });
     }
 

@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** Waits for a majority of a shard's voters. */
-final class Majority {
+public final class Majority {
     private Majority() {}
 
     /** Asks every voter. Gives those that have succeeded once they are a majority, and fails once all have answered without one. */
-    static CompletableFuture<List<Integer>> of(ReplicaContext context, IntFunction<CompletableFuture<?>> ask) {
+    public static CompletableFuture<List<Integer>> of(ReplicaContext context, IntFunction<CompletableFuture<?>> ask) {
         CompletableFuture<List<Integer>> majority = new CompletableFuture<>();
         Set<Integer> succeeded = new HashSet<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();

@@ -33,7 +33,8 @@ public record ReadManifest(long fromMs, long toMs, long fromSegment) implements 
                             join(page.segments(), rest.segments()),
                             join(page.missing(), rest.missing()),
                             rest.archivedThroughMs(),
-                            false));
+                            false,
+                            rest.births()));
         });
     }
 

@@ -39,6 +39,9 @@ public interface IdIndex extends AutoCloseable {
         /** The files that such a state needs. */
         List<FileRef> files(byte[] state);
 
+        /** The position that the next row gets after such a state. */
+        long nextPosition(byte[] state);
+
         /** The state of an index that knows nothing before this segment, which starts at this position. */
         byte[] stateBefore(long segment, long position);
 

@@ -2,9 +2,11 @@ package clickledger.core.clicks.outbox;
 
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.Birth;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
@@ -35,6 +37,7 @@ final class BatchSender {
     private final Lane lane;
     private final ClosedBatches closed;
     private final long earlyBytes;
+    private final List<Birth> children = new ArrayList<>();
     private boolean leading;
     private boolean busy;
     private long acknowledged;
@@ -70,7 +73,12 @@ final class BatchSender {
 
     /** Delivers up to this batch without waiting for a round. */
     void hurry(long batch) {
-        awaitedBatch = batch;
+        awaitedBatch = Math.max(awaitedBatch, batch);
+    }
+
+    void tell(Birth child) {
+        children.add(child);
+        hurry(child.batch());
     }
 
     void noteClosed(long batch) {
@@ -116,7 +124,10 @@ final class BatchSender {
                         context.shards()
                                 .callLeader(
                                         ledgerShard,
-                                        new DeliverBatches(context.shard().index(), batches),
+                                        new DeliverBatches(
+                                                context.shard().index(),
+                                                batches,
+                                                children.isEmpty() ? null : List.copyOf(children)),
                                         TIMEOUT_MS),
                         (applied, failure) -> {
                             if (failure != null) {

@@ -3,6 +3,7 @@ package clickledger.core.clicks.outbox;
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
@@ -77,6 +78,11 @@ public final class Outbox {
             }
             senders.get(i).wake();
         }
+    }
+
+    /** Has the ledger shards hear of a child with the batch that its birth closes. Call it before that closes. */
+    public void tell(Birth child) {
+        senders.forEach(sender -> sender.tell(child));
     }
 
     public void lead(boolean leading) {

@@ -148,8 +148,8 @@ public final class EntryQueries {
     private static long endPosition(View view, long publish, ShardId source) {
         for (long number = publish; number >= 1; number--) {
             ByShard<Publish.SourceRange> sources = publish(view, number).sources();
-            if (sources.has(source)) {
-                return sources.get(source).endPosition();
+            if (!sources.isEmpty()) {
+                return sources.has(source) ? sources.get(source).endPosition() : 0;
             }
         }
         return 0;

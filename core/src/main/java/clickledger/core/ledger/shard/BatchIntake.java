@@ -173,7 +173,10 @@ final class BatchIntake {
             taken.add(waiting.removeFirst());
             ShardId source = taken.getLast().source();
             for (DeltaBatch batch : taken.getLast().request().batches()) {
+                SourcedBatch sourced = new SourcedBatch(
+                        source.index(), batch, taken.getLast().request().bornAt(batch));
                 if (isKnown(reached.get(source), batch)
+                        || Positions.awaitsElderChild(reached, sourced)
                         || batch.number() > reached.get(source).batch() + 1) {
                     continue;
                 }
@@ -182,8 +185,8 @@ final class BatchIntake {
                     full = true;
                     break;
                 }
-                batches.add(new SourcedBatch(source.index(), batch));
-                reached = reached.with(source, Positions.after(reached.get(source), batch));
+                batches.add(sourced);
+                reached = Positions.after(reached, sourced);
                 rowBytes += batch.bytes();
                 turns += batch.laterTurns().size();
             }

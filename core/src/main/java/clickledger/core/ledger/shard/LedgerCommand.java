@@ -5,6 +5,7 @@ import clickledger.core.io.Since;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.Birth;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,11 @@ sealed interface LedgerCommand {
             boolean publish,
             @Since(1) boolean splitsVerdicts) implements LedgerCommand {}
 
-    record SourcedBatch(int source, DeltaBatch batch) {}
+    /** The child that is {@code born} becomes a source in the step that applies the batch. */
+    record SourcedBatch(
+            int source,
+            DeltaBatch batch,
+            @Since(3) @Nullable Birth born) {}
 
     /** As {@code Sealing.Adjust}. */
     @Format("ledger.log.correct")

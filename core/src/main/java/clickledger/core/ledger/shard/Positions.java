@@ -7,6 +7,7 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.Publish.SourceRange;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.publish.Draft;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
@@ -86,18 +87,20 @@ final class Positions {
     /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
     void apply(LedgerCommand.Gather gather) {
         netsVerdicts = !gather.splitsVerdicts();
-        for (LedgerCommand.SourcedBatch sourced : gather.batches()) {
-            apply(ShardId.click(sourced.source()), sourced.batch());
-        }
+        gather.batches().forEach(this::apply);
     }
 
     /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. The source sends a spoilt one again. */
-    private void apply(ShardId source, DeltaBatch batch) {
-        SourcePosition position = sources.get(source);
-        if (batch.failsItsCheck() || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
+    private void apply(LedgerCommand.SourcedBatch sourced) {
+        DeltaBatch batch = sourced.batch();
+        SourcePosition position = sources.get(ShardId.click(sourced.source()));
+        if (batch.failsItsCheck()
+                || awaitsElderChild(sources, sourced)
+                || (batch.number() != position.batch() + 1 && !startsAnew(position, batch))) {
             return;
         }
-        sources = sources.with(source, after(position, batch));
+        sources = after(sources, sourced);
+        published = withChild(published, sourced.born());
         if (batch.rows().length > 0) {
             unsummed.add(batch.rows());
             unsummedBytes += batch.rows().length;
@@ -115,9 +118,26 @@ final class Positions {
         return batch.number() <= position.batch() && batch.throughMs() > position.throughMs();
     }
 
-    static SourcePosition after(SourcePosition position, DeltaBatch batch) {
-        return new SourcePosition(
-                batch.number(), Math.max(position.throughMs(), batch.throughMs()), batch.endPosition());
+    /** Sources are added in the order of their ids. Only a ledger shard that has lost its history hears of them in another. */
+    static boolean awaitsElderChild(ByShard<SourcePosition> sources, LedgerCommand.SourcedBatch sourced) {
+        return sourced.born() != null
+                && sourced.born().child().index() > sources.values().size();
+    }
+
+    static ByShard<SourcePosition> after(ByShard<SourcePosition> sources, LedgerCommand.SourcedBatch sourced) {
+        ShardId source = ShardId.click(sourced.source());
+        DeltaBatch batch = sourced.batch();
+        long throughMs = Math.max(sources.get(source).throughMs(), batch.throughMs());
+        return withChild(
+                sources.with(source, new SourcePosition(batch.number(), throughMs, batch.endPosition())),
+                sourced.born());
+    }
+
+    /** Any later, and the parent's ticks would move the watermark past the child's clicks. Any earlier, and a void could overtake its click. */
+    private static ByShard<SourcePosition> withChild(ByShard<SourcePosition> sources, @Nullable Birth born) {
+        return born == null || sources.has(born.child())
+                ? sources
+                : sources.and(new SourcePosition(0, born.stampMs(), born.position()));
     }
 
     /** Moves the watermark, and hands over the pending deltas, as one draft for each turn that has any. */

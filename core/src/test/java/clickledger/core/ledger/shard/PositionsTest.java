@@ -51,7 +51,7 @@ class PositionsTest {
     private boolean takes(long number, long throughMs) {
         long before = positions.appliedBytes();
         DeltaBatch batch = new DeltaBatch(number, throughMs, number, new byte[1]);
-        positions.apply(new Gather(List.of(new SourcedBatch(0, batch)), false, true));
+        positions.apply(new Gather(List.of(new SourcedBatch(0, batch, null)), false, true));
         return positions.appliedBytes() > before;
     }
 

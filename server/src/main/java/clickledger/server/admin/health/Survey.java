@@ -42,15 +42,12 @@ public record Survey(Progress progress, Details details) {
      */
     public record Progress(
             ClusterSpec spec,
+            ShardMap shardMap,
             List<NodeView> nodes,
             @Nullable Long nowMs,
             @Nullable ClockStatus clock,
             @Nullable PeriodStatus nextSeal,
-            Map<ShardId, CountReads.Status> ledgers) {
-        ShardMap shardMap() {
-            return spec.initialMap();
-        }
-    }
+            Map<ShardId, CountReads.Status> ledgers) {}
 
     /**
      * What each click shard and node says of itself.
@@ -86,6 +83,7 @@ public record Survey(Progress progress, Details details) {
             ClockStatus own = node.spec().manualClock() ? null : clock.join().orElse(null);
             return new Progress(
                     node.spec(),
+                    node.shardMap(),
                     node.nodes().get(),
                     time.join().orElse(own == null ? null : own.nowMs()),
                     own,

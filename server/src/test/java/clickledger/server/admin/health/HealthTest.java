@@ -73,7 +73,7 @@ class HealthTest {
     }
 
     private Health health() {
-        Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
+        Survey.Progress progress = new Survey.Progress(SPEC, SPEC.initialMap(), nodes, NOW_MS, null, nextSeal, ledgers);
         return Health.of(
                 new Survey(
                         progress,

@@ -1,0 +1,81 @@
+package clickledger.cluster.files;
+
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Copies a parent's files into the folder of a child that has no checkpoint yet. It runs on the node's loop, one copy at a time. */
+public final class Inheritance {
+    private final RunScope run;
+    private final FileCopier own;
+    private final ShardFolder folder;
+
+    /** Apart from the replica's, whose next start must not rely on what was seen here. */
+    private final FileSet seen;
+
+    Inheritance(RunScope run, FileCopier own) {
+        this.run = run;
+        this.own = own;
+        folder = own.folder();
+        seen = new FileSet(folder);
+    }
+
+    /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
+    public CompletableFuture<Done> take(ShardId parent, List<FileRef> listed, boolean urgent) {
+        FileCopier parents =
+                new FileCopier(own.services(), new ShardFolder(folder.disk(), parent), own.store(), own.pace());
+        FileWalk walk = new FileWalk(seen, own.store(), new FileCheck(run.loop, folder, own.pace()));
+        walk.isCopying = true;
+        return run.inFolder(() -> walk.walk(listed, this::isTrusted, named -> fetch(parents, named.file(), urgent)))
+                .thenApply(done -> {
+                    if (!walk.lost.isEmpty()) {
+                        throw new Refusal(
+                                Refusal.Code.NOT_FOUND,
+                                "no replica of " + parent + " gives "
+                                        + walk.lostFiles().getFirst().name());
+                    }
+                    return done;
+                });
+    }
+
+    /** Whether another replica of the child has a checkpoint at this index or a later one. */
+    public CompletableFuture<Boolean> isOvertaken(long index) {
+        return own.newestCheckpoint(index, _ -> true).thenApply(Optional::isPresent);
+    }
+
+    /** A file from before a restart was checked when it came. As at a start, checked reads and the scrubber find later damage. */
+    private boolean isTrusted(NamedFile named) {
+        FileRef file = named.file();
+        FileRef known = seen.progress().present.get(file.name());
+        return known == null ? !CheckpointPart.isPart(file) : known.equals(file);
+    }
+
+    private CompletableFuture<Boolean> fetch(FileCopier parents, FileRef file, boolean urgent) {
+        int self = own.services().self();
+        return run.loop
+                .blocking(() -> urgent || own.services().space().canSpare(file.sizeBytes()))
+                .thenCompose(fits -> {
+                    if (!fits) {
+                        throw new Refusal(
+                                Refusal.Code.OVERLOADED,
+                                "node " + self + " has no room above disk.reserve for " + folder.shard());
+                    }
+                    return parents.borrowFromAny(file, self);
+                })
+                .thenCompose(search ->
+                        search.copied() ? CompletableFuture.completedFuture(search) : own.borrowFromAny(file, 0))
+                .thenCompose(search -> run.loop.blocking(() -> {
+                    if (search.copied() && ArchiveNames.segmentOf(file.name()).isPresent()) {
+                        own.store().keepForEver(file.name());
+                    }
+                    return search.copied();
+                }));
+    }
+}

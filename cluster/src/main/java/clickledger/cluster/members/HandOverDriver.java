@@ -1,0 +1,156 @@
+package clickledger.cluster.members;
+
+import clickledger.cluster.files.RemoteReplica;
+import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.Seed;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.model.Birth;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.TermScope;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Takes a parent and a founded child through the steps of a {@link HandOver}. It asks their logs how far they are, so it may fail anywhere. */
+final class HandOverDriver {
+    private static final long TIMEOUT_MS = 5000;
+    private static final long POLL_MS = 20;
+    private static final long LONGEST_POLL_MS = 1000;
+
+    /** A checkpoint that no other replica confirms is stored after 20 s and a replay. */
+    private static final long CHECKPOINT_PATIENCE_MS = 30_000;
+
+    private static final long SEED_PATIENCE_MS = 3000;
+
+    /** The pause after the fence takes about as long as the last round of warming did. */
+    private static final long SHORT_ROUND_MS = 400;
+
+    private static final int MAX_ROUNDS = 6;
+
+    private final ReplicaContext context;
+    private final TermScope term;
+
+    /** Of warming, since the last fence. A failure doesn't reset it, or frequent ones would put the fence off for ever. */
+    private int rounds;
+
+    HandOverDriver(ReplicaContext context, TermScope term) {
+        this.context = context;
+        this.term = term;
+    }
+
+    /** Gives the birth once only the map is left to log, or nothing once the parent has logged that the plan is called off. */
+    CompletableFuture<Optional<Birth>> drive(Growth.Plan plan, ShardMap map, boolean isWanted) {
+        return ask(plan.parent(), new HandOver.ReadBirths())
+                .thenCompose(known -> {
+                    if (known.of(plan.child()).isPresent()) {
+                        return CompletableFuture.completedFuture(known);
+                    }
+                    return isWanted ? warmAndFence(plan, map) : ask(plan.parent(), new HandOver.CallOff(plan.number()));
+                })
+                .thenCompose(decided -> {
+                    rounds = 0;
+                    Optional<Birth> birth = decided.of(plan.child());
+                    return birth.isEmpty()
+                            ? CompletableFuture.completedFuture(birth)
+                            : finish(birth.get(), map).thenApply(_ -> birth);
+                });
+    }
+
+    /** The first copy may take hours, and is asked for again and again, so it forces no checkpoint unless there is none. */
+    private CompletableFuture<HandOver.Births> warmAndFence(Growth.Plan plan, ShardMap map) {
+        long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
+        return newestCheckpoint(plan.parent())
+                .thenCompose(stored -> stored.isPresent()
+                        ? warm(plan, stored.get())
+                        : ask(plan.child(), new HandOver.ReadBirths()).thenApply(_ -> Done.DONE))
+                .thenCompose(_ -> warmUntilShort(plan))
+                .thenCompose(_ -> ask(
+                        plan.parent(), new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs)));
+    }
+
+    private CompletableFuture<Done> warmUntilShort(Growth.Plan plan) {
+        long startMs = context.loop().elapsedMs();
+        return forcedCheckpoint(plan.parent())
+                .thenCompose(checkpoint -> warm(plan, checkpoint))
+                .thenCompose(_ -> context.loop().elapsedMs() - startMs <= SHORT_ROUND_MS || ++rounds >= MAX_ROUNDS
+                        ? Steps.done()
+                        : warmUntilShort(plan));
+    }
+
+    private CompletableFuture<Done> warm(Growth.Plan plan, Checkpoint checkpoint) {
+        return ask(plan.child(), new HandOver.Warm(plan.parent(), new Seed(checkpoint.state(), checkpoint.files())));
+    }
+
+    private CompletableFuture<?> finish(Birth birth, ShardMap map) {
+        // A ledger shard refuses even an empty delivery until it has the source.
+        DeliverBatches empty = new DeliverBatches(birth.child().index(), List.of());
+        return ask(birth.child(), new HandOver.ReadBirths())
+                .thenCompose(known -> known.births().isEmpty() ? open(birth) : Steps.done())
+                .thenCompose(_ -> ask(birth.parent(), new HandOver.Release(birth.child())))
+                .thenCompose(_ -> Futures.each(map.ledgerShards(), ledger -> ask(ledger, empty)));
+    }
+
+    /** A checkpoint is stored only once other replicas have made the same. If the fence's never is, each later one has the seed too. */
+    private CompletableFuture<Done> open(Birth birth) {
+        long endMs = context.loop().elapsedMs() + SEED_PATIENCE_MS;
+        return await(birth.parent(), stored -> Seed.in(stored, birth.child()).isPresent(), POLL_MS, endMs)
+                .exceptionallyCompose(_ -> forcedCheckpoint(birth.parent()))
+                .thenCompose(stored -> ask(
+                        birth.child(),
+                        new HandOver.Open(
+                                birth.parent(),
+                                Seed.in(stored, birth.child())
+                                        .orElseThrow(() -> new Refusal(
+                                                Refusal.Code.CONFLICT,
+                                                birth.parent() + " keeps no seed for " + birth.child())))));
+    }
+
+    private CompletableFuture<Checkpoint> forcedCheckpoint(ShardId shard) {
+        return ask(shard, new SaveCheckpoint())
+                .thenCompose(logged -> await(
+                        shard,
+                        stored -> stored.index() >= logged.index(),
+                        POLL_MS,
+                        context.loop().elapsedMs() + CHECKPOINT_PATIENCE_MS));
+    }
+
+    private CompletableFuture<Checkpoint> await(ShardId shard, Predicate<Checkpoint> wanted, long pauseMs, long endMs) {
+        CompletableFuture<Done> paused = new CompletableFuture<>();
+        term.schedule(pauseMs, () -> paused.complete(Done.DONE));
+        return paused.thenCompose(_ -> newestCheckpoint(shard)).thenCompose(stored -> {
+            if (stored.filter(wanted).isPresent()) {
+                return CompletableFuture.completedFuture(stored.get());
+            }
+            if (context.loop().elapsedMs() >= endMs) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " stores no checkpoint");
+            }
+            return await(shard, wanted, Math.min(pauseMs + pauseMs / 8, LONGEST_POLL_MS), endMs);
+        });
+    }
+
+    private CompletableFuture<Optional<Checkpoint>> newestCheckpoint(ShardId shard) {
+        return Futures.each(
+                        context.shards().servingNodes(shard),
+                        node -> new RemoteReplica(context.shards(), shard, node)
+                                .checkpoint()
+                                .handle((stored, _) -> Optional.ofNullable(stored)))
+                .thenApply(
+                        all -> all.stream().flatMap(Optional::stream).max(Comparator.comparingLong(Checkpoint::index)));
+    }
+
+    private <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
+        term.requireOpen();
+        return context.shards().callLeader(shard, request, TIMEOUT_MS);
+    }
+}

@@ -1,0 +1,146 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.archive.Majority;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.model.Birth;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica of a child that has no checkpoint yet. It owns nothing, stamps nothing and delivers nothing, and only copies its parent's
+ * files. From the entry that opens the shard on, it passes everything to a {@link ClickShard}.
+ */
+final class UnbornShard implements Replica {
+    private static final long COPY_TIMEOUT_MS = 4000;
+    private static final long PAUSE_MS = 500;
+
+    private final ReplicaContext context;
+    private final ClickShard.Builder parts;
+    private CompletableFuture<Done> copy = CompletableFuture.completedFuture(Done.DONE);
+    private List<FileRef> copied = List.of();
+    private volatile List<Birth> births = List.of();
+    private volatile @Nullable Replica born;
+    private boolean leading;
+
+    UnbornShard(ReplicaContext context, ClickShard.Builder parts) {
+        this.context = context;
+        this.parts = parts;
+    }
+
+    @Override
+    public Object apply(long index, byte[] entry) {
+        if (born != null) {
+            return born.apply(index, entry);
+        }
+        HandOver.Open open = Wire.decode(entry, HandOver.Open.class);
+        births = SavedShard.decode(open.seed().state()).births();
+        context.loop().whenDone(copy, (_, _) -> obtain(index, open));
+        return Done.DONE;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return born == null ? hasOpened() : born.isCongested();
+    }
+
+    @Override
+    public boolean awaitsFiles() {
+        return born == null ? hasOpened() : born.awaitsFiles();
+    }
+
+    @Override
+    public List<String> overdueFiles() {
+        return born == null ? List.of() : born.overdueFiles();
+    }
+
+    @Override
+    public void leadershipChanged(boolean nowLeading) {
+        leading = nowLeading;
+        if (born != null) {
+            born.leadershipChanged(leading);
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> handle(Request<?> request) {
+        if (born != null) {
+            return born.handle(request);
+        }
+        return switch (request) {
+            case HandOver.ReadBirths _ -> CompletableFuture.completedFuture(new HandOver.Births(births));
+            case HandOver.Open _ when hasOpened() -> CompletableFuture.completedFuture(Done.DONE);
+            case HandOver.Open open ->
+                spread(new HandOver.Inherit(open.parent(), open.seed(), true)).thenCompose(_ -> context.log(open));
+            case HandOver.Warm warm
+            when !hasOpened() -> spread(new HandOver.Inherit(warm.parent(), warm.seed(), false));
+            case HandOver.Inherit inherit when !hasOpened() -> copy(inherit);
+            default ->
+                CompletableFuture.failedFuture(
+                        new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " is taking over its click ids"));
+        };
+    }
+
+    @Override
+    public void close() {
+        if (born != null) {
+            born.close();
+        }
+    }
+
+    private boolean hasOpened() {
+        return !births.isEmpty();
+    }
+
+    /** The leader waits for its own copy too, since it is the one that will serve. */
+    private CompletableFuture<Done> spread(HandOver.Inherit inherit) {
+        return Majority.of(
+                        context, node -> context.shards().callReplica(node, context.shard(), inherit, COPY_TIMEOUT_MS))
+                .thenCombine(copy(inherit), (_, done) -> done);
+    }
+
+    /** A copy that outlasts its request goes on, and a repeat joins it. */
+    private CompletableFuture<Done> copy(HandOver.Inherit inherit) {
+        if (copy.isDone()) {
+            copied = inherit.seed().files();
+            copy = context.inherit(inherit.parent(), copied, inherit.urgent());
+        }
+        return copied.equals(inherit.seed().files())
+                ? copy
+                : CompletableFuture.failedFuture(new Refusal(
+                        Refusal.Code.OVERLOADED,
+                        "node " + context.node() + " is copying the files of " + inherit.parent()));
+    }
+
+    /** A replica that lags may find that nobody has the seed's files any more. Another then has a later checkpoint. */
+    private void obtain(long index, HandOver.Open open) {
+        Loop loop = context.loop();
+        loop.whenDone(context.inherit(open.parent(), open.seed().files(), true), (_, failure) -> {
+            if (failure == null) {
+                begin(new Checkpoint(index, open.seed().state(), open.seed().files()));
+            } else {
+                loop.whenDone(
+                        context.skipToCheckpoint(index), (_, _) -> loop.schedule(PAUSE_MS, () -> obtain(index, open)));
+            }
+        });
+    }
+
+    /** The host hears of the checkpoint first, so that it keeps the files that a replay would need. */
+    private void begin(Checkpoint first) {
+        context.loop().orStop(context.save(first).thenRun(() -> {
+            Replica opened = parts.open(context, first);
+            born = opened;
+            if (leading) {
+                opened.leadershipChanged(true);
+            }
+        }));
+    }
+}

@@ -1,0 +1,171 @@
+package clickledger.simulation;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.simulation.HandOverScript.CHILD;
+import static clickledger.simulation.HandOverScript.PARENT;
+
+import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.HandOver;
+import clickledger.core.explain.Search;
+import clickledger.core.model.Attempt;
+import clickledger.simulation.world.Node;
+
+/** The histories in which a simpler hand-over goes wrong. */
+final class HandOverStory {
+    private HandOverStory() {}
+
+    /** A click and a waiting void come after the last copy of the warming. */
+    static void lastMomentWrites(HandOverScript script) {
+        script.send(script.moving());
+        script.skip(60_000);
+        HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
+        Attempt last = script.send(script.moving());
+        Attempt late = script.sendVoid(script.moving());
+        fence.open();
+        script.operator.awaitEnd();
+        script.pass(2000);
+        script.send(last);
+        script.send(late);
+        script.send(script.moving());
+    }
+
+    static void voidOfAnOldClick(HandOverScript script) {
+        Attempt old = script.send(script.moving());
+        script.skip(3 * DAY_MS);
+        script.grow();
+        script.sendVoid(old);
+    }
+
+    static void idIsUsedAgainDaysLater(HandOverScript script) {
+        Attempt old = script.send(script.moving());
+        script.skip(3 * DAY_MS);
+        script.grow();
+        script.send(new Attempt(old.clickId(), 1, 1, script.schedule.time().nowMs(), 1, null));
+    }
+
+    /** The fence's stamp is that of the cut, so the day is sealed without the child. */
+    static void retryAcrossACut(HandOverScript script) {
+        script.skipTo(script.nextCutMs() - 1);
+        script.send(script.moving());
+        script.grow();
+    }
+
+    /** The entry also has a click that stays, which must be sent again. */
+    static void fenceOvertakesAnAdmittedClick(HandOverScript script) {
+        script.overtakeNextClickBy(
+                (HandOver.Fence) script.growUpTo(PARENT, HandOver.Fence.class).awaitRequest());
+        script.post(script.moving(), script.staying());
+        script.pass(1000);
+    }
+
+    /** The parent takes further checkpoints and every node restarts, all between fence and opening. */
+    static void longWaitForTheOpening(HandOverScript script) {
+        HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
+        script.sendVoid(script.send(script.moving()));
+        HandOverScript.Gate open = script.hold(CHILD, HandOver.Open.class);
+        fence.open();
+        open.awaitRequest();
+        script.churnParentsFiles();
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+        script.post(script.moving());
+        script.pass(5000);
+    }
+
+    /** The group that was founded for it serves the next plan. */
+    static void fenceArrivesAfterTheCallOff(HandOverScript script) {
+        HandOverScript.Gate gate = script.growUpTo(PARENT, HandOver.Fence.class);
+        script.operator.want(0);
+        script.operator.awaitEnd();
+        gate.open();
+        script.inspector.ask(PARENT, (HandOver.Fence) gate.awaitRequest());
+        script.send(script.moving());
+        script.grow();
+    }
+
+    /** Only the child's leader can copy the seed. Its disk is lost once the parent has had the time to drop its own copies. */
+    static void onlyCopyIsLost(HandOverScript script) {
+        HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
+        script.sendVoid(script.send(script.moving()));
+        Node leader = script.world.group(CHILD).leaders().getFirst().node();
+        script.world.nodes().stream()
+                .filter(node -> !node.equals(leader))
+                .forEach(node -> script.unableToCopy.add(node.id()));
+        fence.open();
+        script.pass(3000);
+        script.churnParentsFiles();
+        leader.kill();
+        leader.mount(leader.newDisk(), leader.configDisk());
+        script.unableToCopy.clear();
+        leader.start();
+    }
+
+    /** It finds the opening in the log when nobody has the seed's files any more. */
+    static void replicaSleepsThroughTheOpening(HandOverScript script) {
+        HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
+        script.world.node(1).kill();
+        script.sendVoid(script.send(script.moving()));
+        fence.open();
+        script.operator.awaitEnd();
+        script.churnParentsFiles();
+        script.churnFiles(CHILD, script::moving);
+        script.world.node(1).start();
+    }
+
+    static void childDeliversLate(HandOverScript script) {
+        script.holdDeliveriesOf(CHILD);
+        script.growUpTo(PARENT, HandOver.Release.class);
+        script.send(script.moving());
+        script.skip(60_000);
+        script.pass(2000);
+    }
+
+    /** The child has the void of a click that the parent has yet to deliver. */
+    static void parentDeliversLate(HandOverScript script) {
+        HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
+        script.holdDeliveriesOf(PARENT);
+        Attempt click = script.send(script.moving());
+        HandOverScript.Gate release = script.hold(PARENT, HandOver.Release.class);
+        fence.open();
+        release.awaitRequest();
+        script.sendVoid(click);
+        script.pass(5000);
+    }
+
+    /** The child has a click from before the cut, and no node's map has the child when the sealing begins. */
+    static void sealingBeginsDuringIt(HandOverScript script) {
+        script.hold(PARENT, Search.ReadEnd.class);
+        HandOverScript.Gate time = script.hold(PARENT, AdvanceClock.class);
+        script.growUpTo(PARENT, HandOver.Release.class);
+        script.send(script.moving());
+        script.skipTo(script.nextCutMs());
+        time.open();
+        script.pass(10_000);
+    }
+
+    /** The sealing has begun, but the parent's stamp is still before the cut. */
+    static void sealingBeginsBeforeIt(HandOverScript script) {
+        HandOverScript.Gate time = script.hold(PARENT, AdvanceClock.class);
+        HandOverScript.Gate childsTime = script.hold(CHILD, AdvanceClock.class);
+        Attempt click = script.moving();
+        script.skipTo(script.nextCutMs());
+        script.grow();
+        script.send(click);
+        time.open();
+        childsTime.open();
+        script.pass(10_000);
+    }
+
+    /** The rule has voided one click, and has yet to see another when the fence comes. */
+    static void ruleLagsBehindTheFence(HandOverScript script) {
+        script.send(script.movingAndFraudulent());
+        script.pass(3000);
+        HandOverScript.Gate searches = script.hold(PARENT, Search.ReadEnd.class);
+        searches.awaitRequest();
+        script.send(script.movingAndFraudulent());
+        script.growUpTo(CHILD, HandOver.Open.class);
+        searches.open();
+        // Long enough for the rule to log its positions.
+        script.pass(33_000);
+    }
+}

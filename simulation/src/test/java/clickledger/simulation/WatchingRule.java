@@ -1,0 +1,52 @@
+package clickledger.simulation;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.fraud.Rule;
+import clickledger.core.fraud.RuleRequests;
+import clickledger.core.fraud.RuleTerms;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+
+/** A rule that voids one ad's clicks all through a schedule. */
+record WatchingRule(Schedule schedule, long id) {
+    static final long ADVERTISER = 1;
+    static final long AD = 2;
+
+    /** More than a shard's stamp can be ahead of the clock. */
+    private static final long SKEW_MS = 3000;
+
+    static WatchingRule create(Schedule schedule) {
+        long fromMs = schedule.world().spec().createdAtMs() - 2 * BillingCalendar.DAY_MS;
+        RuleTerms terms = new RuleTerms(
+                new ClickFilter(ADVERTISER, AD, null, fromMs, fromMs + 20 * BillingCalendar.DAY_MS), null, null, null);
+        return new WatchingRule(
+                schedule,
+                new Inspector(schedule.world())
+                        .ask(ShardId.CONTROL, new RuleRequests.Create("key", terms, "test"))
+                        .id());
+    }
+
+    /** Seals every period of a healed cluster once the rule has seen all clicks, and audits everything. */
+    Schedule.Outcome sealAndAudit() {
+        Inspector inspector = new Inspector(schedule.world());
+        schedule.world().scheduler().runUntil(schedule.writers()::allAnswered, Inspector.PATIENCE_MS);
+        long seenMs = schedule.time().nowMs() + SKEW_MS;
+        schedule.time().advanceTo(seenMs);
+        Rule rule = inspector.await(
+                ShardId.CONTROL,
+                new RuleRequests.GetRule(id),
+                found -> found.outcome().checkedThroughMs() != null
+                        && found.outcome().checkedThroughMs() >= seenMs);
+        long endMs = schedule.sealAll();
+        Truth all = Truth.joined(schedule.truths(endMs));
+        all.rows().stream()
+                .map(Truth.Judged::item)
+                .filter(item ->
+                        item instanceof Verdict verdict && verdict.author().equals(rule.author()))
+                .forEach(schedule.writers().sent::add);
+        Schedule.Outcome outcome = schedule.audit(endMs);
+        new ReaderAudit(inspector, all).checkRule(rule);
+        return outcome;
+    }
+}
