@@ -14,6 +14,7 @@ import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
 import clickledger.cli.billing.SpendCommand;
+import clickledger.cli.credits.CreditsCommand;
 import clickledger.cli.files.ImportCommand;
 import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
             ClicksCommand.class,
             ImportCommand.class,
             VoidCommand.class,
+            CreditsCommand.class,
             RulesCommand.class,
             ExportCommand.class,
             VerifyCommand.class,

@@ -13,12 +13,19 @@ public final class Batch {
 
     public enum Kind {
         CLICKS("/v1/clicks"),
-        VERDICTS("/v1/verdicts");
+        VERDICTS("/v1/verdicts"),
+        CREDITS("/v1/credits"),
+        /** Credits that are only judged, and not stored. */
+        CREDIT_PREVIEWS("/v1/credits/preview");
 
         final String path;
 
         Kind(String path) {
             this.path = path;
+        }
+
+        boolean hasClickIds() {
+            return this == CLICKS || this == VERDICTS;
         }
     }
 

@@ -42,6 +42,8 @@ public final class ClickLedgerClient implements AutoCloseable {
     private final Duration linger;
     private final Batcher clicks;
     private final Batcher verdicts;
+    private final Batcher credits;
+    private final Batcher previews;
 
     ClickLedgerClient(ClientOptions options) {
         nodes = new Nodes(
@@ -61,6 +63,8 @@ public final class ClickLedgerClient implements AutoCloseable {
         linger = options.linger;
         clicks = new Batcher(nodes, buffer, Batch.Kind.CLICKS, options, this::deliver);
         verdicts = new Batcher(nodes, buffer, Batch.Kind.VERDICTS, options, this::deliver);
+        credits = new Batcher(nodes, buffer, Batch.Kind.CREDITS, options, this::deliver);
+        previews = new Batcher(nodes, buffer, Batch.Kind.CREDIT_PREVIEWS, options, this::deliver);
     }
 
     /** Starts to describe a client of the cluster with these nodes. */
@@ -80,6 +84,16 @@ public final class ClickLedgerClient implements AutoCloseable {
     /** Queues a verdict for the next batch, behind any with its click id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Verdict verdict) {
         return verdicts.add(verdict.clickId(), ItemJson.of(verdict));
+    }
+
+    /** Queues a credit or a charge for the next batch, behind any with its id. Blocks while the buffer is full. */
+    public CompletableFuture<Outcome> submit(Credit credit) {
+        return credits.add(credit.creditId(), ItemJson.of(credit));
+    }
+
+    /** The outcome that {@link #submit(Credit)} would have now. Nothing is stored. */
+    public CompletableFuture<Outcome> preview(Credit credit) {
+        return previews.add(credit.creditId(), ItemJson.of(credit));
     }
 
     /**
@@ -141,6 +155,8 @@ public final class ClickLedgerClient implements AutoCloseable {
         long generation = buffer.endGeneration();
         clicks.sendAll();
         verdicts.sendAll();
+        credits.sendAll();
+        previews.sendAll();
         buffer.awaitGeneration(generation);
     }
 

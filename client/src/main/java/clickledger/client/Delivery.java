@@ -36,7 +36,7 @@ final class Delivery extends Retried<BatchResult> {
 
     /** The rejections that a try at another moment need not get. */
     private static final Set<String> PASSING_REJECTIONS =
-            Set.of("too_old", "in_future", "ambiguous", "too_many_waiting");
+            Set.of("too_old", "in_future", "ambiguous", "too_many_waiting", "period_full");
 
     private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable");
 

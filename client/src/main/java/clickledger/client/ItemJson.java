@@ -4,24 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes an item's line, with its click id first. Setting up Jackson for each item would cost more than all else that a client does. */
+/** Writes an item's line, with its id first. Setting up Jackson for each item would cost more than all else that a client does. */
 final class ItemJson {
     private static final int USUAL_LENGTH = 192;
+    private static final String CLICK_ID = "{\"click_id\":";
 
     private final StringBuilder json = new StringBuilder(USUAL_LENGTH);
 
-    private ItemJson(@Nullable String clickId) {
+    private ItemJson(String start, @Nullable String id) {
         // A node names what is wrong with an item, also that its id is missing.
-        if (clickId == null) {
-            json.append("{\"click_id\":null");
+        if (id == null) {
+            json.append(start).append("null");
         }
-        text("{\"click_id\":", clickId);
+        text(start, id);
     }
 
     static byte[] of(Click click) {
-        return new ItemJson(click.clickId())
+        return new ItemJson(CLICK_ID, click.clickId())
                 .number(",\"advertiser_id\":", click.advertiserId())
                 .number(",\"ad_id\":", click.adId())
                 .number(",\"event_time\":", click.eventTime().toEpochMilli())
@@ -32,7 +34,7 @@ final class ItemJson {
     }
 
     static byte[] of(Verdict verdict) {
-        ItemJson item = new ItemJson(verdict.clickId())
+        ItemJson item = new ItemJson(CLICK_ID, verdict.clickId())
                 .text(",\"verdict_id\":", verdict.verdictId())
                 .text(",\"action\":", verdict.action().name().toLowerCase(Locale.ROOT))
                 .text(",\"reason\":", verdict.reason())
@@ -44,6 +46,22 @@ final class ItemJson {
         Instant eventTime = verdict.eventTime();
         if (eventTime != null) {
             item.number(",\"event_time\":", eventTime.toEpochMilli());
+        }
+        return item.end();
+    }
+
+    static byte[] of(Credit credit) {
+        ItemJson item = new ItemJson("{\"credit_id\":", credit.creditId())
+                .number(",\"advertiser_id\":", credit.advertiserId())
+                .number(",\"amount_micros\":", credit.amountMicros())
+                .text(",\"kind\":", credit.kind().name().toLowerCase(Locale.ROOT))
+                .text(",\"reason\":", credit.reason())
+                .text(",\"public_reason\":", credit.publicReason())
+                .text(",\"service_period\":", Objects.toString(credit.servicePeriod(), null))
+                .text(",\"currency\":", credit.currency());
+        Long adId = credit.adId();
+        if (adId != null) {
+            item.number(",\"ad_id\":", adId);
         }
         return item.end();
     }

@@ -45,7 +45,7 @@ public final class OpenBatches<T> {
     }
 
     OpenBatches(Supplier<Routes> routes, Batch.Kind kind, int batchItems, long lingerNs) {
-        this.routes = routes;
+        this.routes = kind.hasClickIds() ? routes : () -> Routes.NONE;
         this.kind = kind;
         this.batchItems = batchItems;
         this.lingerNs = lingerNs;

@@ -2,7 +2,7 @@ package clickledger.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** What became of one click or verdict. */
+/** What became of one click, verdict or credit. */
 public record Outcome(
         Status status, @Nullable String code, @Nullable String detail) {
     static final Outcome ACCEPTED = new Outcome(Status.ACCEPTED, null, null);

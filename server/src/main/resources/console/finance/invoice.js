@@ -10,6 +10,7 @@ import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
 import { getPage, growingTable, numberColumn, pagedTable } from "../ui/table.js";
+import { creditsTable } from "./credits.js";
 
 const REFRESH_MS = 5_000;
 
@@ -34,6 +35,7 @@ export function invoiceColumns(distinguishing) {
     numberColumn("Voided", (invoice) => count(invoice.voided)),
     numberColumn("Billed clicks", (invoice) => count(invoice.clicks)),
     numberColumn(inCurrency("Cost"), (invoice) => money(invoice.cost_micros)),
+    numberColumn("Credits and charges", (invoice) => money(-invoice.credits_micros, "+")),
     numberColumn(inCurrency("Due"), (invoice) => amountDue(invoice.amount_due)),
   ];
 }
@@ -71,7 +73,8 @@ export function invoicePage(visit) {
     path: path`/v1/periods/${period}/invoices/${advertiser}`,
     field: "lines",
     columns: lineColumns(visit),
-    whenEmpty: "No lines.",
+    whenEmpty: "No clicks were billed.",
+    hasFullPages: true,
   };
 
   const actions = h("div");
@@ -99,9 +102,17 @@ export function invoicePage(visit) {
         [
           inCurrency("Amount due"),
           amountDue(invoice.amount_due),
-          invoice.amount_due < 0n ? "A credit" : "Cost plus rounding",
+          invoice.amount_due < 0n
+            ? "A credit"
+            : `Cost${invoice.credit_count > 0 ? ", credits and charges," : ""} plus rounding`,
         ],
       ),
+      invoice.credit_count > 0 &&
+        card(
+          "Credits and charges",
+          creditsTable(signal, advertiser, { period }),
+          note("Together they change the bill by ", money(-invoice.credits_micros, "+")),
+        ),
       card(
         "Lines",
         growingTable(signal, lines, invoice),

@@ -8,8 +8,9 @@ import { formatMinute } from "../lib/time.js";
 import { action, form, idField } from "../ui/forms.js";
 import { advertiserLink, invoiceAddress } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
-import { card, facts, heading, link, tiles } from "../ui/parts.js";
+import { card, facts, heading, link, note, tiles } from "../ui/parts.js";
 import { pagedTable } from "../ui/table.js";
+import { creditsTable } from "./credits.js";
 import { conflictsCard, unmatchedCard } from "./findings.js";
 import { invoiceColumns } from "./invoice.js";
 import { blockers, stateBadge } from "./periods.js";
@@ -22,7 +23,11 @@ export function periodPage({ values: [name], signal }) {
   /** @param {Api.Period} period */
   function render(period) {
     const { recount } = period;
-    if (!recount) return stateCard(period);
+    if (!recount)
+      return [
+        stateCard(period),
+        may("finance") && link(href("/credits", { period: name }), "Its credits and charges so far"),
+      ];
     return [
       tiles(
         ["Billed clicks", count(recount.clicks)],
@@ -35,6 +40,16 @@ export function periodPage({ values: [name], signal }) {
       recount.conflicts > 0 && conflictsCard(name, signal),
       recount.unmatched_verdicts > 0 && unmatchedCard(name, signal),
       may("finance") && invoicesCard(name, signal),
+      may("finance") &&
+        Boolean(period.credit_count) &&
+        card(
+          "Credits and charges",
+          note(
+            "They are no part of the figures above, and change the invoices by ",
+            money(-(period.credits_micros ?? 0n), "+"),
+          ),
+          creditsTable(signal, undefined, { period: name }),
+        ),
     ];
   }
   return [
@@ -71,7 +86,7 @@ function invoicesCard(period, signal) {
   const find = form("Find invoice", idField("Advertiser id", "advertiser", { required: true }), ({ advertiser }) =>
     go(invoiceAddress(advertiser, period)),
   );
-  const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson"].map((file) =>
+  const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson", "credits.csv"].map((file) =>
     action(file, async () => {
       await download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`);
     }),

@@ -1,6 +1,6 @@
 /** The answers of the HTTP API, as `exact-json.js` reads them: ids and times are strings, and money is a bigint. */
 declare namespace Api {
-  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "operator";
+  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "credits" | "operator";
   type PeriodState = "open" | "closing" | "sealed";
   type Step = "minute" | "hour" | "day";
   type Reason = "on_time" | "late" | "fraud" | "reinstated" | "recount";
@@ -115,6 +115,8 @@ declare namespace Api {
     cut: string;
     clicks?: number;
     cost_micros?: bigint;
+    credit_count?: number;
+    credits_micros?: bigint;
     recount?: Reconciliation;
     seal_hash?: string;
     previous_seal_hash?: string;
@@ -126,8 +128,24 @@ declare namespace Api {
     advertiser_id: string;
     period: string;
     currency: string;
+    credit_count: number;
+    credits_micros: bigint;
     amount_due: bigint;
     rounding_micros: bigint;
+  }
+  interface Credit {
+    number: number;
+    credit_id: string;
+    advertiser_id: string;
+    amount_micros: bigint;
+    kind: string;
+    reason: string | null;
+    public_reason: string | null;
+    ad_id: string | null;
+    service_period: string | null;
+    billing_period: string;
+    author: string | null;
+    received_at: string;
   }
   interface Line extends Totals {
     ad_id: string;

@@ -20,6 +20,7 @@ export function sections() {
     return [
       { name: "Dashboard", address: href(path`/advertisers/${advertiser}`) },
       { name: "Invoices", address: href(path`/advertisers/${advertiser}/invoices`) },
+      { name: "Credits", address: href("/credits") },
     ];
   }
   return [
@@ -28,6 +29,7 @@ export function sections() {
     may("finance", "fraud") && { name: "Advertisers", address: href("/advertisers") },
     may("finance", "fraud") && { name: "Clicks", address: href("/clicks") },
     may("finance", "fraud") && { name: "Fraud", address: href("/rules") },
+    may("finance", "credits") && { name: "Credits", address: href("/credits") },
   ].filter((section) => section !== false);
 }
 

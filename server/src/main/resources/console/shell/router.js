@@ -5,6 +5,7 @@ import { clickPage } from "../explain/click.js";
 import { linePage } from "../explain/line.js";
 import { windowPage } from "../explain/window.js";
 import { revisionPage } from "../explain/revision.js";
+import { creditsPage } from "../finance/credits.js";
 import { invoicePage, invoicesPage } from "../finance/invoice.js";
 import { periodPage } from "../finance/period.js";
 import { periodsPage } from "../finance/periods.js";
@@ -35,6 +36,7 @@ const PAGES = [
   ["/clicks", clickPage, "finance", "fraud"],
   ["/periods", periodsPage, "finance", "fraud"],
   ["/periods/*", periodPage, "finance", "fraud"],
+  ["/credits", creditsPage, "advertiser", "finance", "credits"],
   ["/cluster", clusterPage],
 ];
 

@@ -71,7 +71,7 @@ export function totalsColumns(costTitle = "Spend") {
 
 /**
  * @template Row
- * @typedef {{path: string, query?: Query, field: string, columns: Column<Row>[], whenEmpty: string}} List
+ * @typedef {{path: string, query?: Query, field: string, columns: Column<Row>[], whenEmpty: string, hasFullPages?: boolean}} List
  */
 
 /**
@@ -110,6 +110,8 @@ export function pagedTable(signal, list, refreshMs = null) {
  */
 export async function getPage(signal, list, cursor) {
   const page = await get(list.path, { ...list.query, limit: PAGE_ROWS, cursor }, signal);
+  // An invoice's cursor goes on for its credits after its lines have ended.
+  if (list.hasFullPages && page[list.field].length < PAGE_ROWS) page.next_cursor = null;
   return page[list.field].length === 0 && page.next_cursor ? getPage(signal, list, page.next_cursor) : page;
 }
 

@@ -3,6 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.credits.Credit;
+import clickledger.core.credits.CreditRequests;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
@@ -89,6 +91,38 @@ class LostSealTest {
                         .ask(ShardId.ledger(0), new CountReads.ReadStatus())
                         .watermarkMs())
                 .isEqualTo(story.time.nowMs());
+    }
+
+    /** A ledger shard may have closed the day with credits that the control shard has lost, or have lost that close. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8, 9, 10, 15})
+    void creditsThatAreSentAgainAreBilledOnce(int mix) throws IOException {
+        List<ShardId> shards = List.of(ShardId.click(0), ShardId.ledger(0), ShardId.ledger(1), ShardId.CONTROL);
+        Story story = new Story(
+                mix,
+                shards.stream()
+                        .filter(shard -> (mix >> shards.indexOf(shard) & 1) == 1)
+                        .toList(),
+                false);
+        int first = story.world.spec().firstPeriod();
+        CreditRequests.Store credits = CreditRequests.Store.of(
+                "finance",
+                IntStream.rangeClosed(1, 12)
+                        .mapToObj(id -> new Credit("k" + id, id, 50_000, Credit.Kind.GOODWILL, "why", null, null, null))
+                        .toList(),
+                false);
+        story.lose(() -> {
+            story.inspector.ask(ShardId.CONTROL, credits);
+            story.seal(first);
+        });
+        story.time.advanceTo(story.time.nowMs() + 1);
+        story.scheduler.runFor(2000);
+        story.inspector.ask(ShardId.CONTROL, credits);
+        story.seal(first + 1);
+
+        story.audit(first + 1);
+        int billedTo = story.losers.contains(ShardId.CONTROL) ? first + 1 : first;
+        assertThat(CreditSenders.modelOf(story.inspector).billedTo(billedTo)).hasSize(12);
     }
 
     private static void run(boolean fork) {

@@ -30,7 +30,7 @@ final class Schedule {
     record Outcome(long fingerprint, int confirmed, int reads, int seals, long adjustments) {}
 
     /** What the clients had been told at some moment. */
-    record Confirmed(int items, TokenUsers.Confirmed tokens) {}
+    record Confirmed(int items, TokenUsers.Confirmed tokens, int credits) {}
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -41,6 +41,7 @@ final class Schedule {
     private final Writers writers;
     private final Readers readers;
     private final TokenUsers tokens;
+    private final CreditSenders credits;
     private final Faults faults;
     private final Inspector inspector;
     private final BorderTraffic traffic;
@@ -60,6 +61,7 @@ final class Schedule {
         writers = new Writers(world);
         readers = new Readers(world, time);
         tokens = new TokenUsers(world);
+        credits = new CreditSenders(world, seed);
         faults = new Faults(world);
         inspector = new Inspector(world);
         traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
@@ -90,12 +92,13 @@ final class Schedule {
     }
 
     Confirmed confirmed() {
-        return new Confirmed(writers.confirmed.size(), tokens.confirmed());
+        return new Confirmed(writers.confirmed.size(), tokens.confirmed(), credits.confirmed());
     }
 
     /** For a restored cluster: its clients are the old one's, and rely on what was confirmed before the gap or the backup. */
     void continueFrom(Schedule old, long completeThroughMs, Confirmed beforeBackup) {
         tokens.continueFrom(old.tokens, beforeBackup.tokens());
+        credits.continueFrom(old.credits, beforeBackup.credits());
         writers.sent.addAll(old.writers.sent);
         writers.certainlyNotStored.addAll(old.writers.certainlyNotStored);
         writers.confirmed.addAll(old.writers.confirmed.subList(0, beforeBackup.items()));
@@ -133,6 +136,7 @@ final class Schedule {
             scheduler.runFor(random.nextInt(300));
             readers.readSomething();
             tokens.act();
+            credits.act();
             int kind = random.nextInt(20);
             if (kind < 12) {
                 sendAttempts(1 + random.nextInt(6));
@@ -172,7 +176,8 @@ final class Schedule {
 
     /** Lets every period that has anything billed to it seal, and returns the last one's cut. */
     long sealAll() {
-        boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
+        boolean answered =
+                scheduler.runUntil(() -> writers.allAnswered() && credits.allAnswered(), Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
         checkNothingIsSetAside();
@@ -254,6 +259,7 @@ final class Schedule {
 
     private long auditSeals(List<Truth> truths, long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
+        credits.audit(inspector);
         SealAudit audit = new SealAudit(inspector, truths);
         long adjustments = 0;
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {

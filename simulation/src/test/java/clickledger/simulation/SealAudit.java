@@ -4,6 +4,7 @@ import static clickledger.simulation.world.Invariant.SEAL_IS_EXACT_AND_FINAL;
 
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
@@ -15,6 +16,7 @@ import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel.Change;
+import clickledger.testkit.CreditModel;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -31,6 +33,7 @@ final class SealAudit {
     private final Inspector inspector;
     private final ClusterSpec spec;
     private final List<Truth> truths;
+    private final CreditModel credits;
     private final Map<Long, BigInteger> billedMicros = new HashMap<>();
     private String previousHash = "0".repeat(64);
     private long nextInvoiceNumber = 1;
@@ -38,6 +41,7 @@ final class SealAudit {
     SealAudit(Inspector inspector, List<Truth> truths) {
         this.inspector = inspector;
         this.truths = truths;
+        credits = CreditSenders.modelOf(inspector);
         spec = inspector.world().spec();
     }
 
@@ -96,6 +100,13 @@ final class SealAudit {
     private void checkInvoices(Seal seal, List<Change> changes) {
         Map<LineKey, Amounts> lines = new HashMap<>();
         Map<Long, Amounts> invoiced = new HashMap<>();
+        Map<Long, CreditSum> credited = new HashMap<>();
+        credits.billedTo(seal.period())
+                .forEach(entry -> credited.merge(
+                        entry.credit().advertiserId(),
+                        CreditSum.of(entry.credit().amountMicros()),
+                        CreditSum::plus));
+        expect(seal.creditSum(), credited.values().stream().reduce(CreditSum.ZERO, CreditSum::plus), seal, "credits");
         for (ShardId shard : spec.initialMap().ledgerShards()) {
             for (Line line : inspector
                     .ask(shard, new ListLines(seal.period(), Readers.EVERYTHING))
@@ -111,7 +122,9 @@ final class SealAudit {
                     .invoices()) {
                 expect(invoice.number(), nextInvoiceNumber++, seal, "next invoice number");
                 BigInteger before = billedMicros.getOrDefault(invoice.advertiserId(), BigInteger.ZERO);
-                BigInteger after = before.add(invoice.total().costMicros());
+                expect(invoice.credits(), credited.get(invoice.advertiserId()), seal, "credits on an invoice");
+                BigInteger after = before.add(invoice.total().costMicros())
+                        .subtract(invoice.creditSum().micros());
                 billedMicros.put(invoice.advertiserId(), after);
                 expect(invoice.amountDue(), rounded(after).subtract(rounded(before)), seal, "amount due");
                 invoiced.merge(invoice.advertiserId(), invoice.total(), Amounts::plus);
@@ -126,6 +139,7 @@ final class SealAudit {
         expect(lines, owed, seal, "lines");
         Map<Long, Amounts> owedByAdvertiser = new HashMap<>();
         owed.forEach((key, amounts) -> owedByAdvertiser.merge(key.advertiserId(), amounts, Amounts::plus));
+        credited.keySet().forEach(advertiserId -> owedByAdvertiser.putIfAbsent(advertiserId, Amounts.ZERO));
         expect(invoiced, owedByAdvertiser, seal, "invoices");
     }
 

@@ -59,7 +59,10 @@ final class Exporter {
             List<Callable<ShardId>> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
                 ShardId shard = ShardId.ledger(i);
-                parts.add(() -> exportLedger(shard, writer));
+                parts.add(() -> exportLedger(shard, Table.ofLedgerShards(), writer));
+            }
+            if (seal.credits() != null) {
+                parts.add(() -> exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
             }
             for (int i = 0; i < seal.clickShards().size(); i++) {
                 ShardId shard = ShardId.click(i);
@@ -87,8 +90,8 @@ final class Exporter {
         }
     }
 
-    private ShardId exportLedger(ShardId shard, ExportWriter writer) throws IOException {
-        for (Table table : Table.values()) {
+    private ShardId exportLedger(ShardId shard, List<Table> tables, ExportWriter writer) throws IOException {
+        for (Table table : tables) {
             Iterator<List<String>> rows = client.list(
                             periodPath + "/ledger/" + shard + "/" + table.label() + "?limit=10000", "rows")
                     .map(row -> row.valueStream().map(JsonNode::stringValue).toList())

@@ -102,6 +102,13 @@ public final class ExplainCommand {
         walk.print(explanation -> explanation.entry(entryId));
     }
 
+    @Command(name = "credit", description = "From a credit or a charge to its invoice.")
+    void credit(
+            @Parameters(paramLabel = "CREDIT_ID", description = "The credit's id.") String creditId, @Mixin Walk walk)
+            throws IOException {
+        walk.print(explanation -> explanation.credit(creditId));
+    }
+
     @Command(name = "click", description = "From a click to the entries that it changed, and their invoices.")
     void click(
             @Parameters(paramLabel = "CLICK_ID", description = "The click's id.") String clickId,

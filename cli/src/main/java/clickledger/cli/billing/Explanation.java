@@ -1,12 +1,17 @@
 package clickledger.cli.billing;
 
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -29,7 +34,12 @@ record Explanation(ClickLedgerClient client, int limit) {
     /** {@code depth} is how many levels of parts to follow. */
     Step invoice(String period, String advertiser, int depth) {
         ObjectNode invoice = page(QueryString.of("/v1/periods/%s/invoices/%s", period, advertiser));
-        return step(
+        List<Step> credits = invoice.path("credits")
+                .valueStream()
+                .map(credit -> Step.leaf("credit", Wording.credit(credit), credit))
+                .toList();
+        invoice.remove("credits");
+        Step lines = step(
                 "invoice",
                 Wording.invoice(invoice, Wording.currencyDigits(client)),
                 invoice,
@@ -43,6 +53,44 @@ record Explanation(ClickLedgerClient client, int limit) {
                                 Wording.text(line, "ad_id"),
                                 Wording.text(line, "service_period"),
                                 depth - 1));
+        return new Step(
+                lines.kind(),
+                lines.text(),
+                lines.data(),
+                Stream.concat(lines.parts().stream(), credits.stream()).toList(),
+                lines.more());
+    }
+
+    Step credit(String creditId) {
+        JsonNode reader = client.get("/v1/whoami");
+        QueryString all = reader.hasNonNull("advertiser_id")
+                ? QueryString.of("/v1/advertisers/%s/credits", Wording.text(reader, "advertiser_id"))
+                : QueryString.of("/v1/credits");
+        JsonNode credit = client.get(all.with("credit_id", creditId).text())
+                .required("credits")
+                .path(0);
+        if (credit.isMissingNode()) {
+            throw new IllegalArgumentException("no credit has that id");
+        }
+        Response answer = client.request(
+                "GET",
+                QueryString.of(
+                                "/v1/periods/%s/invoices/%s",
+                                Wording.text(credit, "billing_period"), Wording.text(credit, "advertiser_id"))
+                        .with("limit", 1)
+                        .text(),
+                null);
+        Step invoice = switch (answer.status()) {
+            case 200 -> {
+                ObjectNode found = ((ObjectNode) JsonMapper.shared().readTree(answer.body()))
+                        .remove(List.of("lines", "credits", "next_cursor"));
+                yield Step.leaf("invoice", Wording.invoice(found, Wording.currencyDigits(client)), found);
+            }
+            case 403 -> Step.leaf("invoice", "this token may not read invoices", NullNode.getInstance());
+            case 409 -> Step.leaf("invoice", "that period has no invoices yet", NullNode.getInstance());
+            default -> throw ApiException.of(answer);
+        };
+        return new Step("credit", Wording.credit(credit), credit, List.of(invoice), false);
     }
 
     Step line(String text, String period, String advertiser, String ad, String servicePeriod, int depth) {

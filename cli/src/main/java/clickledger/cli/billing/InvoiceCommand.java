@@ -51,9 +51,17 @@ public final class InvoiceCommand {
             invoice.putArray("lines")
                     .addAll(client.list(query.with("limit", 10_000).text(), "lines")
                             .toList());
+            if (invoice.path("credit_count").longValue(0) > 0) {
+                QueryString credits = QueryString.of("/v1/advertisers/%s/credits", advertiser)
+                        .with("period", period)
+                        .with("limit", 10_000);
+                invoice.putArray("credits")
+                        .addAll(client.list(credits.text(), "credits").toList());
+            }
             output.report(invoice, _ -> {
                 output.line("%s", Wording.invoice(invoice, Wording.currencyDigits(client)));
                 invoice.get("lines").forEach(line -> output.line("  %s", Wording.line(line)));
+                invoice.path("credits").forEach(credit -> output.line("  %s", Wording.credit(credit)));
             });
         }
     }
@@ -106,11 +114,17 @@ public final class InvoiceCommand {
                             description = "csv (the default) or ndjson.")
                     Format format,
             @Option(names = "--lines", description = "A row for each line, instead of each invoice.") boolean lines,
+            @Option(names = "--credits", description = "A row for each credit or charge, instead of each invoice.")
+                    boolean credits,
             @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        String name = (lines ? "lines." : "invoices.") + format.name().toLowerCase(Locale.ROOT);
+        if (lines && credits) {
+            throw new IllegalArgumentException("give either --lines or --credits");
+        }
+        String name = (lines ? "lines." : credits ? "credits." : "invoices.")
+                + format.name().toLowerCase(Locale.ROOT);
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             Downloads.save(
                     client.download(

@@ -3,6 +3,7 @@ package clickledger.cli.billing;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.http.Money;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
@@ -16,7 +17,34 @@ public final class Wording {
     }
 
     public static String money(JsonNode parent, String field) {
-        return Money.format(Money.ofMicros(parent.required(field).bigIntegerValue()));
+        return money(parent.required(field).bigIntegerValue());
+    }
+
+    public static String money(BigInteger micros) {
+        return Money.format(Money.ofMicros(micros));
+    }
+
+    public static String currency(ClickLedgerClient client) {
+        return text(client.get("/v1/status").required("billing"), "currency");
+    }
+
+    public static String credit(JsonNode credit) {
+        BigInteger micros = credit.required("amount_micros").bigIntegerValue();
+        return "%s %s (%s) of %s for advertiser %s, %s, billed to %s"
+                        .formatted(
+                                micros.signum() > 0 ? "credit" : "charge",
+                                text(credit, "number"),
+                                text(credit, "credit_id"),
+                                money(micros.abs()),
+                                text(credit, "advertiser_id"),
+                                text(credit, "kind"),
+                                text(credit, "billing_period"))
+                + optional(", for ad ", credit, "ad_id")
+                + optional(", for ", credit, "service_period")
+                + optional("; entered at ", credit, "received_at")
+                + optional(" by ", credit, "author")
+                + optional(": ", credit, "reason")
+                + optional("; public reason: ", credit, "public_reason");
     }
 
     static String figures(JsonNode total) {
@@ -44,7 +72,10 @@ public final class Wording {
                         text(invoice, "number"),
                         text(invoice, "period"),
                         text(invoice, "advertiser_id"),
-                        figures(invoice),
+                        figures(invoice)
+                                + (invoice.path("credit_count").longValue(0) == 0
+                                        ? ""
+                                        : ", less credits of " + money(invoice, "credits_micros")),
                         Money.format(due),
                         currency,
                         text(invoice, "series"));

@@ -12,7 +12,8 @@ import java.util.Map;
  *
  * @param namedWidth the number of columns up to the last column that has a name
  */
-record CsvHeader(long line, List<String> names, Map<String, Integer> columns, int namedWidth, boolean hasQuotes) {
+record CsvHeader(
+        IdColumn id, long line, List<String> names, Map<String, Integer> columns, int namedWidth, boolean hasQuotes) {
     /** It must have each required field, and none twice. */
     static CsvHeader of(Line line, WantedFields fields) throws IOException {
         List<String> names = namesIn(line);
@@ -31,6 +32,7 @@ record CsvHeader(long line, List<String> names, Map<String, Integer> columns, in
             }
         }
         return new CsvHeader(
+                fields.id,
                 line.number(),
                 names,
                 columns,
@@ -52,8 +54,7 @@ record CsvHeader(long line, List<String> names, Map<String, Integer> columns, in
 
     /** A report may name the click id above its header: after a label, as in {@code Group by,Click ID}, or as one. */
     boolean mayBeATitle() {
-        return !columns.containsValue(firstNamed())
-                || (columns.size() == 1 && !clickIdName().equals(WantedFields.CLICK_ID));
+        return !columns.containsValue(firstNamed()) || (columns.size() == 1 && !idName().equals(id.field()));
     }
 
     boolean isRepeatedBy(Line other) {
@@ -64,11 +65,11 @@ record CsvHeader(long line, List<String> names, Map<String, Integer> columns, in
         return (int) names.stream().takeWhile(CsvSplitter::isBlank).count();
     }
 
-    int clickIdColumn() {
-        return columns.getOrDefault(WantedFields.CLICK_ID, 0);
+    int idColumn() {
+        return columns.getOrDefault(id.field(), 0);
     }
 
-    String clickIdName() {
-        return names.get(clickIdColumn());
+    String idName() {
+        return names.get(idColumn());
     }
 }

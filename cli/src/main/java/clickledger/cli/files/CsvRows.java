@@ -2,7 +2,6 @@ package clickledger.cli.files;
 
 import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.http.Artifacts;
-import clickledger.server.http.ColumnNames;
 import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Values;
 import java.io.BufferedReader;
@@ -16,13 +15,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * CSV with a header. The header is the first line with a {@code click_id} column, and its separator is the file's. Files
+ * CSV with a header. The header is the first line with the {@link IdColumn}, and its separator is the file's. Files
  * that were joined have a header again, which holds for the rows after it.
  */
 final class CsvRows implements RowSource {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int LAST_LINE_FOR_HEADER = 50;
-    private static final List<String> NUMBERS = List.of("advertiser_id", "ad_id", "event_time", "cost_micros");
+    private static final List<String> NUMBERS =
+            List.of("advertiser_id", "ad_id", "event_time", "cost_micros", "amount_micros");
 
     /** How an export tells a spreadsheet to leave a value as text. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
@@ -65,7 +65,7 @@ final class CsvRows implements RowSource {
             // "click_id;" is a column's name to every separator, and two columns to the right one.
             for (char candidate : SEPARATORS) {
                 Line split = CsvSplitter.split(content, candidate, options.dialect(), above.size() + 1L);
-                if (split.values().stream().anyMatch(ColumnNames::namesClickId)
+                if (split.values().stream().anyMatch(fields.id::isNamed)
                         && (names == null
                                 || split.values().size() > names.values().size())) {
                     names = split;
@@ -84,7 +84,7 @@ final class CsvRows implements RowSource {
         }
         throw new IOException(
                 above.stream().allMatch(FileOptions::wasText)
-                        ? "it is not JSON, and has no CSV header with a click_id column"
+                        ? "it is not JSON, and has no CSV header with a " + fields.id.field() + " column"
                         : "it " + FileOptions.NOT_TEXT);
     }
 
@@ -113,10 +113,10 @@ final class CsvRows implements RowSource {
                 && !header.isRepeatedBy(line)
                 && (isHeader(line)
                         || mayHideAHeader(line)
-                        || (LaterHeaders.spellsClickIdPlainly(line, header) && !hasData(line)))) {
+                        || (LaterHeaders.spellsIdPlainly(line, header) && !hasData(line)))) {
             throw new IOException("line " + header.line() + " and line " + line.number() + " may each be the header;"
                     + " delete the titles above the header, or give the lines from the second on a file of their"
-                    + " own, or if it is a row, put an apostrophe (') before a value that says click_id");
+                    + " own, or if it is a row, put an apostrophe (') before a value that says " + fields.id.field());
         }
     }
 
@@ -143,7 +143,7 @@ final class CsvRows implements RowSource {
         if (header.fits(line)
                 && cells.keySet().containsAll(fields.required)
                 && valid == NUMBERS.stream().filter(cells::containsKey).count()
-                && (valid > 0 || line.values().get(header.clickIdColumn()).matches("[!-~]+"))
+                && (valid > 0 || line.values().get(header.idColumn()).matches("[!-~]+"))
                 && !line.text().startsWith("sep=")) {
             listener.badRow(
                     line.number(),
@@ -161,7 +161,8 @@ final class CsvRows implements RowSource {
         } else if (mayHideAHeader(line)) {
             throw new IOException("line " + line.number() + " may be a header with other columns, or a row that has run"
                     + " into one, so nothing from there on was read; give the lines from that header on a file of their"
-                    + " own, or if it is a row, mend it, and put an apostrophe (') before a value that says click_id");
+                    + " own, or if it is a row, mend it, and put an apostrophe (') before a value that says "
+                    + fields.id.field());
         } else if (!options.namesADialect()
                 && line.values().size() < header.namedWidth()
                 && Dialect.mayContinue(line)) {
@@ -184,11 +185,11 @@ final class CsvRows implements RowSource {
     }
 
     private boolean isHeader(Line line) {
-        return LaterHeaders.mentionsClickId(line) && !hasData(line) && LaterHeaders.isOne(line, header, fields);
+        return LaterHeaders.mentionsId(line, header) && !hasData(line) && LaterHeaders.isOne(line, header, fields);
     }
 
     private boolean mayHideAHeader(Line line) {
-        if (!LaterHeaders.mentionsClickId(line)) {
+        if (!LaterHeaders.mentionsId(line, header)) {
             return false;
         }
         if (!header.fits(line) || joinsRows(line)) {
@@ -288,14 +289,14 @@ final class CsvRows implements RowSource {
     }
 
     private @Nullable Cell cell(String field, String written) {
-        boolean clickId = field.equals(WantedFields.CLICK_ID);
-        if (CsvGuard.isGuarded(clickId, written)) {
+        boolean isId = field.equals(fields.id.field());
+        if (CsvGuard.isGuarded(isId, written)) {
             return new Cell(written.substring(1), Cell.Form.EXACT);
         }
         Matcher formula = TEXT_FORMULA.matcher(written);
         String value = formula.matches() ? formula.group(1) : written;
         // Plain space that the splitter left was within quotes, and may be part of an id.
-        String text = clickId && value.chars().allMatch(c -> c >= ' ' && c <= '~')
+        String text = isId && value.chars().allMatch(c -> c >= ' ' && c <= '~')
                 ? value
                 : CsvGuard.OUTER_SPACE.matcher(value).replaceAll("");
         boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));

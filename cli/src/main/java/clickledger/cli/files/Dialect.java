@@ -55,7 +55,7 @@ enum Dialect {
             }
             if (quotesMayBeText(header, separator)
                     && row.quoted().get(column)
-                    && (column == header.clickIdColumn()
+                    && (column == header.idColumn()
                             || !NEEDS_QUOTES.matcher(value).find())) {
                 return read.getKey() + " " + Values.quote(value) + " is in quotes, which may be part of it;"
                         + " use --dialect escaped or raw if they are, or else --dialect csv";

@@ -21,7 +21,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How to read a file of clicks or verdicts, where the file itself can't say. */
+/** How to read a file of clicks, verdicts or credits, where the file itself can't say. */
 public final class FileOptions {
     /** What is said of any bytes that can't be decoded, whatever they are. */
     static final String NOT_TEXT = "is not text in UTF-8, or in the encoding given. Save a workbook as CSV, convert"

@@ -4,6 +4,7 @@ import clickledger.server.http.Artifacts;
 import clickledger.server.http.Values;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +18,9 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
 
     /** 250.000 is a quarter of a million in Berlin, and 250 in London. */
     private static final Pattern ONE_MARK = Pattern.compile("(?!0+[.,]0+$)\\d{1,3}[.,]\\d{3}");
+
+    /** With a minus before or after it, or in an accountant's brackets. */
+    private static final Pattern NEGATIVE = Pattern.compile("^(?:[-\u2212](.+)|(.+)-|\\((.+)\\))$");
 
     /** From here on, floating point has gaps between whole numbers. */
     private static final long FIRST_INEXACT = 1L << 53;
@@ -48,7 +52,12 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
     /** Whether a field that takes a number or a time has a valid one. */
     boolean hasNumberOrTime(String field) {
         try {
-            return (field.equals("event_time") ? optionalTime(field) : optionalWholeNumber(field)) != null;
+            Object value = switch (field) {
+                case "event_time" -> optionalTime(field);
+                case "amount_micros" -> cells.containsKey(field) ? signedNumber(field) : null;
+                default -> optionalWholeNumber(field);
+            };
+            return value != null;
         } catch (BadRow _) {
             return false;
         }
@@ -56,7 +65,15 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
 
     long wholeNumber(String field) {
         String text = text(field);
-        String unsigned = text.startsWith("+") ? text.substring(1) : text;
+        return sizeOf(field, text, text.startsWith("+") ? text.substring(1) : text);
+    }
+
+    long signedNumber(String field) {
+        Matcher negative = NEGATIVE.matcher(text(field));
+        return negative.matches() ? -sizeOf(field, text(field), negative.replaceFirst("$1$2$3")) : wholeNumber(field);
+    }
+
+    private long sizeOf(String field, String text, String unsigned) {
         Matcher grouped = GROUPED.matcher(unsigned);
         if (ONE_MARK.matcher(unsigned).matches() && !(commaGroupsDigits && text.contains(",") && grouped.matches())) {
             throw new BadRow(field + " " + Values.quote(text) + " may have decimals or thousands; write only digits");
@@ -93,6 +110,11 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
     @Nullable
     Instant optionalTime(String field) {
         return cells.containsKey(field) ? time(field) : null;
+    }
+
+    @Nullable
+    LocalDate optionalDay(String field) {
+        return cells.containsKey(field) ? times.parseDay(field, text(field)) : null;
     }
 
     private Cell cell(String field) {

@@ -1,7 +1,6 @@
 package clickledger.cli.files;
 
 import clickledger.cli.files.CsvSplitter.Line;
-import clickledger.server.http.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -10,16 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the headers of joined CSV files from rows. A header that is missed has its rows read by the wrong columns, so a line
- * in doubt must end the file. Every header names the click id, so a line that doesn't is never in doubt.
+ * in doubt must end the file. Every header names the id, so a line that doesn't is never in doubt.
  */
 final class LaterHeaders {
-    private static final Pattern MENTION = Pattern.compile("(?i)click[\\W_]*id");
-    private static final Pattern PLAIN_NAME = Pattern.compile("(?i)click[ _.-]?id");
-
-    /** It may start anywhere, since a file with no last line end runs into the next one's header. */
-    private static final Pattern NAME_ENDS_A_VALUE =
-            Pattern.compile(PLAIN_NAME.pattern() + "[ \"]*(?:[,;\t|\r\n]|\\z)");
-
     private static final Pattern MACRO_OR_GUARDED = Pattern.compile("(?s)(?:['\\[{<%$(]|__).*|([#@~!]).*\\1");
 
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -28,19 +20,19 @@ final class LaterHeaders {
 
     /** No column is called so. But one in the first column may be the rest of a row that has run into a header. */
     static boolean hasUuid(Line line, CsvHeader above) {
-        int id = above.clickIdColumn();
+        int id = above.idColumn();
         return id > 0
                 && id < line.values().size()
                 && UUID.matcher(line.values().get(id)).matches();
     }
 
-    static boolean spellsClickIdPlainly(Line line, CsvHeader above) {
+    static boolean spellsIdPlainly(Line line, CsvHeader above) {
         return CsvHeader.namesIn(line).stream()
-                .anyMatch(PLAIN_NAME.asMatchPredicate().or(above.clickIdName()::equals));
+                .anyMatch(above.id().plainName().asMatchPredicate().or(above.idName()::equals));
     }
 
-    static boolean mentionsClickId(Line line) {
-        return MENTION.matcher(line.text()).find();
+    static boolean mentionsId(Line line, CsvHeader above) {
+        return above.id().mention().matcher(line.text()).find();
     }
 
     /** For a line with no number or time in a column that is read. */
@@ -50,16 +42,16 @@ final class LaterHeaders {
                 names.stream().map(fields::named).filter(Objects::nonNull).toList();
         // A row of unfilled macros must not pass for a header that has fewer columns.
         return above.isRepeatedBy(line)
-                || (spellsClickIdPlainly(line, above) && (named.size() > 1 || names.size() == 1))
+                || (spellsIdPlainly(line, above) && (named.size() > 1 || names.size() == 1))
                 || (named.size() > 1 && named.containsAll(above.columns().keySet()));
     }
 
-    /** Whether it names the click id and another field, and one of them stands in another's column. */
+    /** Whether it names the id and another field, and one of them stands in another's column. */
     static boolean movesFields(Line line, CsvHeader above, WantedFields fields) {
         List<@Nullable String> named = line.values().stream()
                 .map(name -> name.startsWith("'") ? null : fields.named(name))
                 .toList();
-        return named.contains(WantedFields.CLICK_ID)
+        return named.contains(above.id().field())
                 && named.stream().filter(Objects::nonNull).count() > 1
                 && above.columns().entrySet().stream()
                         .anyMatch(read -> named.get(read.getValue()) != null
@@ -68,8 +60,8 @@ final class LaterHeaders {
 
     /** For a line that is no sound row. A key of JSON is no column's name. */
     static boolean mayBeWithin(Line line, CsvHeader above) {
-        return NAME_ENDS_A_VALUE.matcher(line.text()).find()
-                || line.text().replaceAll("\"\\w+\"+:", "").contains(above.clickIdName());
+        return above.id().nameEndsAValue().matcher(line.text()).find()
+                || line.text().replaceAll("\"\\w+\"+:", "").contains(above.idName());
     }
 
     /**
@@ -78,8 +70,8 @@ final class LaterHeaders {
      */
     static boolean mayBeOne(Line line, CsvHeader above) {
         List<String> values = line.values();
-        int id = above.clickIdColumn();
-        if (ColumnNames.namesClickId(values.get(id))) {
+        int id = above.idColumn();
+        if (above.id().isNamed(values.get(id))) {
             // With one column to read, the rows below read the same either way.
             return !MACRO_OR_GUARDED.matcher(values.get(id)).matches()
                     && above.columns().size() > 1
@@ -87,15 +79,16 @@ final class LaterHeaders {
         }
         String first = values.getFirst();
         boolean hasOtherSeparator =
-                values.size() == 1 && Arrays.stream(first.split("[,;\t|]")).anyMatch(ColumnNames::namesClickId);
+                values.size() == 1 && Arrays.stream(first.split("[,;\t|]")).anyMatch(above.id()::isNamed);
         if (!first.startsWith("'")
-                && (hasOtherSeparator || NAME_ENDS_A_VALUE.matcher(first).find())) {
+                && (hasOtherSeparator
+                        || above.id().nameEndsAValue().matcher(first).find())) {
             return true;
         }
         // Brackets mean a macro, unless they are the line's way of quoting.
         return values.stream()
-                .filter(ColumnNames::namesClickId)
-                .anyMatch(name -> name.equals(above.clickIdName())
+                .filter(above.id()::isNamed)
+                .anyMatch(name -> name.equals(above.idName())
                         || !MACRO_OR_GUARDED.matcher(name).matches()
                         || (name.startsWith("[") && values.get(id).startsWith("[")));
     }

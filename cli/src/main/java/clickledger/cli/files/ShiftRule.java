@@ -20,6 +20,10 @@ final class ShiftRule {
     private static final Set<String> NUMBERS = Set.of("advertiserid", "adid", "eventtime", "costmicros", "receivedat");
     private static final Set<String> TIMES = Set.of("eventtime", "receivedat");
     private static final Set<String> WORDS = Set.of("currency", "action");
+
+    /** These are no text in a file of credits. In any other they are not read, and may hold anything. */
+    private static final Set<String> OF_CREDITS = Set.of("amountmicros", "kind", "serviceperiod");
+
     private static final Pattern NUMBER_START = Pattern.compile("[=\"+\\h]*\\d");
 
     /** A number or its end, perhaps with an exponent or a unit. An IP address is none. */
@@ -60,16 +64,17 @@ final class ShiftRule {
         int lastText = -1;
         int lastNumber = -1;
         for (int column = first; column < keys.size(); column++) {
-            boolean cutMatters = lastText == header.clickIdColumn() || (isLonger && isRead(lastText));
+            boolean cutMatters = lastText == header.idColumn() || (isLonger && isRead(lastText));
             boolean shiftMatters = isRead(column) && (isLonger || !MINOR.contains(keys.get(column)));
             if (lastText >= 0 && (cutMatters || shiftMatters)) {
                 return describe(lastText, column);
             }
             // The rest of a leading id shows in a number after it. And most lists of voids are an id and a text.
-            boolean isLeadingId = column == first && column == header.clickIdColumn();
+            boolean isLeadingId = column == first && column == header.idColumn();
             if (isText(column) && (!isLeadingId || (isLonger && isText(column + 1)))) {
                 lastText = column;
-            } else if (lastText < 0 && NUMBERS.contains(keys.get(column))) {
+            } else if (lastText < 0
+                    && (NUMBERS.contains(keys.get(column)) || keys.get(column).equals("amountmicros"))) {
                 lastNumber = column;
             }
         }
@@ -87,7 +92,10 @@ final class ShiftRule {
     }
 
     private boolean isText(int column) {
-        return column < keys.size() && !NUMBERS.contains(keys.get(column)) && !WORDS.contains(keys.get(column));
+        return column < keys.size()
+                && !NUMBERS.contains(keys.get(column))
+                && !WORDS.contains(keys.get(column))
+                && !(isRead(column) && OF_CREDITS.contains(keys.get(column)));
     }
 
     private String describe(int split, int moved) {

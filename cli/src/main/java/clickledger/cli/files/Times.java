@@ -4,6 +4,7 @@ import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -31,6 +32,9 @@ final class Times {
             .optionalEnd()
             .appendPattern("][ ][XXX][XX][X]")
             .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+    private static final DateTimeFormatter DAY = DateTimeFormatter.ofPattern(
+                    "[uuuu-M-d][uuuu/M/d][['T'][ ]0[0]:00[:00[.000]]['Z']]", Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
     private static final Pattern EPOCH = Pattern.compile("(\\d+)([.,]\\d+)?");
     private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+?\\d+");
@@ -71,6 +75,18 @@ final class Times {
             throw new BadRow(field + " " + Values.quote(text) + " is not a date with a time "
                     + (format == YEAR_FIRST
                             ? "like 2027-01-05T12:00:03Z; give its pattern with --time-format"
+                            : "in the pattern of --time-format"));
+        }
+    }
+
+    /** A spreadsheet may add a time to a date, which must then be midnight. */
+    LocalDate parseDay(String field, String text) {
+        try {
+            return (format == YEAR_FIRST ? DAY : format).parse(text, LocalDate::from);
+        } catch (DateTimeException _) {
+            throw new BadRow(field + " " + Values.quote(text) + " is not a date "
+                    + (format == YEAR_FIRST
+                            ? "like 2027-01-05; give its pattern with --time-format"
                             : "in the pattern of --time-format"));
         }
     }

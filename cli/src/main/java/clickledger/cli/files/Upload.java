@@ -53,6 +53,11 @@ final class Upload<T> {
             return false;
         }
 
+        /** Hears of the outcome of each row that could be read, and may change it. */
+        default Outcome settle(T item, Outcome outcome) {
+            return outcome;
+        }
+
         /** Reports the result once every row has its outcome, unless this is a dry run. */
         default void conclude(ClickLedgerClient client, Summary summary, Output output) throws IOException {
             summary.print(output);
@@ -224,6 +229,9 @@ final class Upload<T> {
         Outcome outcome = sent.outcome().join();
         if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {
             outcome = DUPLICATE;
+        }
+        if (sent.item() != null) {
+            outcome = kind.settle(sent.item(), outcome);
         }
         counts.merge(outcome.status(), 1L, Long::sum);
         if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {

@@ -52,6 +52,13 @@ public final class VerdictFiles {
         }
     }
 
+    /** Shows what {@link #send} would credit. */
+    public void preview(FileOptions options, ClusterOptions cluster, Output output) throws IOException {
+        try (VoidListings listings = new VoidListings()) {
+            new Upload<>(new VoidPreview(this, listings), options, output).run(files, cluster);
+        }
+    }
+
     public void retract(OtherVoids others, FileOptions options, ClusterOptions cluster, Output output)
             throws IOException {
         try (VoidListings listings = new VoidListings();

@@ -132,7 +132,7 @@ final class VoidListings implements AutoCloseable {
         failed.forEach(asked -> asked.answer().completeExceptionally(failure));
     }
 
-    private static Outcome outcomeOf(Throwable thrown) {
+    static Outcome outcomeOf(Throwable thrown) {
         Throwable cause = Refusal.unwrap(thrown);
         if (!(cause instanceof ApiException failure) || failure.status() == 401 || failure.status() == 403) {
             throw new CompletionException(cause);

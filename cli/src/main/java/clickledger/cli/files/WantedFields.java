@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that are read from a file. {@code Click ID}, {@code clickId} and {@code click_id} all name one. */
 final class WantedFields {
-    static final String CLICK_ID = "click_id";
+    final IdColumn id;
 
     final List<String> required;
     private final Map<String, String> byKey = new HashMap<>();
 
+    /** The first that is required is the id. */
     WantedFields(List<String> required, List<String> optional) {
+        id = IdColumn.of(required.getFirst());
         this.required = required;
         Stream.concat(required.stream(), optional.stream()).forEach(field -> byKey.put(ColumnNames.key(field), field));
     }

@@ -61,6 +61,11 @@ public final class VoidCommand implements Callable<Integer> {
                     "Withdraw the voids that these files gave. Fails, and lists them, if other senders' or files' voids are left on these click ids.")
     private boolean retract;
 
+    @Option(
+            names = "--preview",
+            description = "Show how many clicks the files would void and what they cost, and change nothing.")
+    private boolean preview;
+
     @Option(names = "--all", description = "With --retract: withdraw those other voids too, but not a rule's.")
     private boolean all;
 
@@ -107,6 +112,9 @@ public final class VoidCommand implements Callable<Integer> {
         if ((all || leaveOthers) && (!retract || all == leaveOthers)) {
             throw new IllegalArgumentException("give either --all or --leave-others, and only with --retract");
         }
+        if (preview && (retract || (terms != null && terms.apply))) {
+            throw new IllegalArgumentException("--preview goes with neither --retract nor --apply");
+        }
         if (terms == null) {
             byFiles();
         } else if (retract || verdictId != null) {
@@ -124,6 +132,8 @@ public final class VoidCommand implements Callable<Integer> {
         if (retract) {
             OtherVoids others = all ? OtherVoids.WITHDRAW : leaveOthers ? OtherVoids.LEAVE : OtherVoids.REPORT;
             verdicts.retract(others, fileOptions, cluster, output);
+        } else if (preview) {
+            verdicts.preview(fileOptions, cluster, output);
         } else {
             verdicts.send(fileOptions, cluster, output);
         }

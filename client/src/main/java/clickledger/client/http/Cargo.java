@@ -5,6 +5,6 @@ public enum Cargo {
     CLICKS,
     /** Clicks that may be sent a second time while their first try is late. */
     HEDGED_CLICKS,
-    /** Never hedged, since a verdict's repeat gets another answer than its first try. */
+    /** Credits too. Never hedged, since a repeat gets another answer than its first try. */
     VERDICTS
 }

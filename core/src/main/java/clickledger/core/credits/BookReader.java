@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** Reads a {@link CreditBook}. It waits for the disk, and is safe for any thread. */
 final class BookReader {
     private static final int ENTRIES_AT_ONCE = 1024;
+    private static final int PAGE_WEIGHT = 1 << 20;
 
     private final CreditFiles filed;
     private final List<CreditEntry> unfiled;
@@ -112,7 +113,7 @@ final class BookReader {
         int wanted = Math.min(numbers.length, request.limit());
         Iterator<CreditEntry> read = Collections.emptyIterator();
         for (int weight = 0;
-                page.size() < wanted && weight < CreditRequests.FULL_WEIGHT;
+                page.size() < wanted && weight < PAGE_WEIGHT;
                 weight += page.getLast().credit().weight()) {
             if (!read.hasNext()) {
                 long next = numbers[page.size()];

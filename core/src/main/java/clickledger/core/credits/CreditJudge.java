@@ -22,8 +22,8 @@ final class CreditJudge {
     private final List<Credit> credits;
     private final Map<String, List<Integer>> placesById = new HashMap<>();
 
-    /** For the places whose id is taken: how the credit there differs from the one that took it. */
-    private final Map<Integer, List<String>> differences = new HashMap<>();
+    /** The answers for the places whose id is taken. */
+    private final Map<Integer, NotAccepted> repeats = new HashMap<>();
 
     private final int today;
     private final int period;
@@ -59,7 +59,7 @@ final class CreditJudge {
         List<NotAccepted> others = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             Credit credit = credits.get(first + index);
-            NotAccepted objection = objection(index, credit, differences.get(first + index));
+            NotAccepted objection = objection(index, credit, repeats.get(first + index));
             if (objection == null) {
                 fresh.add(credit);
                 takeId(credit);
@@ -71,15 +71,9 @@ final class CreditJudge {
         return new Judged(fresh, new Outcomes(others));
     }
 
-    private @Nullable NotAccepted objection(int index, Credit credit, @Nullable List<String> differing) {
-        if (differing != null) {
-            return differing.isEmpty()
-                    ? new NotAccepted(index, Outcome.DUPLICATE, null)
-                    : new NotAccepted(
-                            index,
-                            Outcome.CONFLICT,
-                            "an earlier credit with this credit_id differs in its " + String.join(", ", differing)
-                                    + "; another credit needs a new credit_id");
+    private @Nullable NotAccepted objection(int index, Credit credit, @Nullable NotAccepted repeat) {
+        if (repeat != null) {
+            return new NotAccepted(index, repeat.outcome(), repeat.detail());
         }
         if (credit.servicePeriod() != null && credit.servicePeriod() > today) {
             return new NotAccepted(
@@ -96,8 +90,7 @@ final class CreditJudge {
 
     private void takeId(Credit holder) {
         for (int place : Objects.requireNonNull(placesById.get(holder.id()))) {
-            differences.put(
-                    place, holder.equals(credits.get(place)) ? List.of() : holder.differencesFrom(credits.get(place)));
+            repeats.put(place, NotAccepted.ofRepeat(place, holder, credits.get(place)));
         }
     }
 }

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the control shard answers about credits. All but {@link Recount} need its leader. */
 public final class CreditRequests {
-    /** The most {@link Credit#weight} that one {@link Store} should hold. */
-    public static final int FULL_WEIGHT = 1 << 20;
 
     private CreditRequests() {}
 
@@ -50,7 +48,19 @@ public final class CreditRequests {
     }
 
     public record NotAccepted(
-            int index, Outcome outcome, @Nullable String detail) {}
+            int index, Outcome outcome, @Nullable String detail) {
+        /** Of a credit whose id {@code first} has taken. */
+        public static NotAccepted ofRepeat(int index, Credit first, Credit repeat) {
+            return first.equals(repeat)
+                    ? new NotAccepted(index, Outcome.DUPLICATE, null)
+                    : new NotAccepted(
+                            index,
+                            Outcome.CONFLICT,
+                            "an earlier credit with this credit_id differs in its "
+                                    + String.join(", ", first.differencesFrom(repeat))
+                                    + "; another credit needs a new credit_id");
+        }
+    }
 
     @Format(value = "credits.outcomes", since = 3)
     public record Outcomes(List<NotAccepted> notAccepted) {}

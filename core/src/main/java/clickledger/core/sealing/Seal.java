@@ -60,6 +60,10 @@ public record Seal(
                 .toList();
     }
 
+    public CreditSum creditSum() {
+        return credits == null ? CreditSum.ZERO : credits.sum();
+    }
+
     /** Whether it has the hashes of the invoices and of the evidence. */
     public boolean commitsToTables() {
         return rulesVersion != null;

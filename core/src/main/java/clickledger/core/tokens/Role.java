@@ -10,11 +10,14 @@ public enum Role {
     ADVERTISER,
     /** Gives verdicts, and reads clicks, counts and ledgers. */
     FRAUD,
-    /** Reads periods, invoices, clicks, counts and ledgers. */
+    /** Reads periods, invoices, credits, clicks, counts and ledgers. */
     FINANCE,
     /** Reads each ad's spend by day, as an ad server must. */
     @Since(3)
     SPEND,
+    /** Gives credits and charges, and reads them. */
+    @Since(3)
+    CREDITS,
     /** May do everything, since it can create any token. */
     OPERATOR
 }

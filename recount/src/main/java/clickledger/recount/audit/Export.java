@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -76,7 +77,7 @@ final class Export {
     }
 
     static String tablePrefix(int shard, Table table) {
-        return "ledger-" + shard + "/" + table.label() + "-";
+        return (table == Table.CREDITS ? "control-" : "ledger-") + shard + "/" + table.label() + "-";
     }
 
     /** Names a table's files in a message. */
@@ -119,6 +120,18 @@ final class Export {
         return parts;
     }
 
+    /** Each table that the seal calls for, with its shard's number. */
+    void forEachTable(ObjIntConsumer<Table> action) {
+        for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
+            for (Table table : Table.ofLedgerShards()) {
+                action.accept(table, shard);
+            }
+        }
+        if (seal.credits() != null) {
+            action.accept(Table.CREDITS, 0);
+        }
+    }
+
     /** SQL for the rows of one ledger shard's table. */
     String table(int shard, Table table) {
         return Database.parquet(parts(shard, table).stream().map(this::path).toList());
@@ -137,14 +150,12 @@ final class Export {
             String prefix = clickFolder(shard);
             unknown.removeIf(name -> name.startsWith(prefix));
         }
-        for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
-            for (Table table : Table.values()) {
-                int numberAt = tablePrefix(shard, table).length();
-                parts(shard, table).stream()
-                        .filter(name -> name.substring(numberAt).matches("\\d+\\.parquet"))
-                        .forEach(unknown::remove);
-            }
-        }
+        forEachTable((table, shard) -> {
+            int numberAt = tablePrefix(shard, table).length();
+            parts(shard, table).stream()
+                    .filter(name -> name.substring(numberAt).matches("\\d+\\.parquet"))
+                    .forEach(unknown::remove);
+        });
         if (!unknown.isEmpty()) {
             throw new BrokenArchiveException(unknown.iterator().next(), "is no part of the sealed period");
         }

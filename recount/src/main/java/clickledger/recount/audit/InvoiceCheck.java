@@ -7,7 +7,7 @@ import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 
-/** Checks one ledger shard's invoices: that they sum their lines, and their numbers, their rounding and their total. */
+/** Checks one ledger shard's invoices: that they sum their lines and credits, and their numbers, their rounding and their total. */
 final class InvoiceCheck {
     private static final int MICRO_DIGITS = 6;
 
@@ -27,13 +27,18 @@ final class InvoiceCheck {
     void run(Database database) {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
+        database.set("credits", CreditCheck.sums(export));
         checkLines(database);
         database.stream("""
                 SELECT i.* REPLACE (advertiser_id AS advertiser_id),
-                    coalesce(i.clicks = l.clicks AND i.voided = l.voided AND i.cost_micros = l.cost_micros, false) AS sums
+                    coalesce(c.credits_micros, 0) AS credits_micros, i.number IS NULL AND l.clicks IS NULL AS is_only_credited,
+                    coalesce(i.clicks = coalesce(l.clicks, 0) AND i.voided = coalesce(l.voided, 0)
+                        AND i.cost_micros = coalesce(l.cost_micros, 0)
+                        AND (l.clicks IS NOT NULL OR c.credits_micros IS NOT NULL), false) AS sums
                 FROM ${invoices} i FULL JOIN (
                     SELECT advertiser_id, sum(clicks) AS clicks, sum(voided) AS voided, sum(cost_micros) AS cost_micros
                     FROM ${lines} GROUP BY advertiser_id) l USING (advertiser_id)
+                    FULL JOIN ${credits} c USING (advertiser_id)
                 ORDER BY advertiser_id
                 """, this::check);
         if (invoices != sealed.invoices()
@@ -59,26 +64,30 @@ final class InvoiceCheck {
     /** An advertiser who has an invoice in both periods carries the earlier one's total into the later one. */
     static void checkCarriedOver(Export earlier, Export later, int shard, Database database) {
         database.set("earlier", earlier.table(shard, Table.INVOICES));
+        database.set("credits", CreditCheck.sums(earlier));
         database.set("later", later.table(shard, Table.INVOICES));
         database.query("""
                 SELECT advertiser_id FROM ${earlier} e JOIN ${later} l USING (advertiser_id)
-                WHERE l.earlier_cost_micros <> e.earlier_cost_micros + e.cost_micros LIMIT 1
+                    LEFT JOIN ${credits} c USING (advertiser_id)
+                WHERE l.earlier_cost_micros <> e.earlier_cost_micros + e.cost_micros - coalesce(c.credits_micros, 0) LIMIT 1
                 """, row -> {
             throw Export.wrong(shard, Table.INVOICES, "doesn't carry over the total of advertiser " + row.getLong(1));
         });
     }
 
     private void check(ResultSet invoice) throws SQLException {
+        boolean isOwn = new ShardShare(shard, export.seal().ledgerShards().size())
+                .holdsAdvertiser(invoice.getLong("advertiser_id"));
+        if (invoice.getBoolean("is_only_credited")) {
+            require(!isOwn, invoice, "is missing, though it has credits");
+            return;
+        }
         require(invoice.getBoolean("sums"), invoice, "is not the sum of its lines");
         require(
                 invoice.getLong("number") == sealed.firstInvoiceNumber() + invoices,
                 invoice,
                 "is numbered out of turn");
-        require(
-                new ShardShare(shard, export.seal().ledgerShards().size())
-                        .holdsAdvertiser(invoice.getLong("advertiser_id")),
-                invoice,
-                "belongs to another shard");
+        require(isOwn, invoice, "belongs to another shard");
         // The files of 0.2.0 end before these two columns.
         require(
                 invoice.getMetaData().getColumnCount()
@@ -90,9 +99,10 @@ final class InvoiceCheck {
                 "has another series than its seal, or a strange salt");
         BigDecimal cost = invoice.getBigDecimal("cost_micros");
         BigDecimal earlier = invoice.getBigDecimal("earlier_cost_micros");
-        BigDecimal due = minorUnits(earlier.add(cost)).subtract(minorUnits(earlier));
+        BigDecimal billed = cost.subtract(invoice.getBigDecimal("credits_micros"));
+        BigDecimal due = minorUnits(earlier.add(billed)).subtract(minorUnits(earlier));
         BigDecimal rounding = due.movePointRight(MICRO_DIGITS - export.seal().currencyDigits())
-                .subtract(cost);
+                .subtract(billed);
         require(
                 due.compareTo(invoice.getBigDecimal("amount_due")) == 0
                         && rounding.compareTo(invoice.getBigDecimal("rounding_micros")) == 0,

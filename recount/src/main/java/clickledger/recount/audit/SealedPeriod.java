@@ -41,6 +41,7 @@ public record SealedPeriod(
         @Nullable List<Gap> gaps,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
+        @Nullable Credits credits,
         String previousSealHash) {
 
     public record Recount(
@@ -83,6 +84,9 @@ public record SealedPeriod(
 
     /** The old attempts, or the old verdicts, that the recount looked up. */
     public record CarriedFile(String name, String sha256, long rows) {}
+
+    /** The period's credits and charges. A seal has this from the cluster's first credit on. */
+    public record Credits(long firstNumber, long count, BigInteger amountMicros, String sha256) {}
 
     public record LedgerShard(
             String chainHead,

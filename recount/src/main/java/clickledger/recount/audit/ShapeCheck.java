@@ -45,11 +45,7 @@ final class ShapeCheck {
         for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
             checkEmpty(kind);
         }
-        for (int shard = 0; shard < export.seal().ledgerShards().size(); shard++) {
-            for (Table table : Table.values()) {
-                export.parts(shard, table).forEach(name -> checkPart(name, table));
-            }
-        }
+        export.forEachTable((table, shard) -> export.parts(shard, table).forEach(name -> checkPart(name, table)));
     }
 
     /** An earlier release knew fewer columns. */

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** The tables that an export holds for each ledger shard. */
+/** The tables that an export holds for each ledger shard, and the one for the control shard. */
 public enum Table {
     ENTRIES("publish BIGINT, advertiser_id BIGINT, ad_id BIGINT, window_start_ms BIGINT, reason VARCHAR,"
             + " clicks_delta BIGINT, voided_delta BIGINT, cost_delta_micros DECIMAL(38,0)"),
@@ -15,12 +15,19 @@ public enum Table {
             + " earlier_cost_micros DECIMAL(38,0), amount_due DECIMAL(38,0), rounding_micros DECIMAL(38,0),"
             + " series VARCHAR, salt VARCHAR"),
     LINES("advertiser_id BIGINT, ad_id BIGINT, service_period DATE, clicks BIGINT, voided BIGINT,"
-            + " cost_micros DECIMAL(38,0)");
+            + " cost_micros DECIMAL(38,0)"),
+    /** An ad that a credit lacks is 0, and a text that it lacks is empty. */
+    CREDITS("number BIGINT, stamp_ms BIGINT, advertiser_id BIGINT, amount_micros BIGINT, kind VARCHAR, ad_id BIGINT,"
+            + " service_period VARCHAR, credit_id VARCHAR, author VARCHAR, reason VARCHAR, public_reason VARCHAR");
 
     private final String definition;
 
     Table(String definition) {
         this.definition = definition;
+    }
+
+    public static List<Table> ofLedgerShards() {
+        return List.of(ENTRIES, PUBLISHES, ADJUSTMENTS, INVOICES, LINES);
     }
 
     public String label() {

@@ -38,6 +38,8 @@ public final class Verifier {
             BigInteger costMicros,
             long invoices,
             long adjustments,
+            long credits,
+            BigInteger creditsMicros,
             long carriedRows,
             long comparedRows,
             List<SealedPeriod.Gap> gaps) {}
@@ -67,7 +69,8 @@ public final class Verifier {
         }
         List<Verified> verified = new ArrayList<>();
         KnownArchive known = new KnownArchive();
-        addEvidence(evidence, folders.getFirst(), known);
+        List<Path> credits = new ArrayList<>();
+        addEvidence(evidence, folders.getFirst(), known, credits);
         Export previous = null;
         for (Path folder : folders) {
             try (Scratch scratch = new Scratch(scratchParent)) {
@@ -76,16 +79,24 @@ public final class Verifier {
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
                 }
+                credits.addAll(CreditCheck.filesOf(export));
                 previous = export;
             } catch (BrokenArchiveException broken) {
                 throw folders.size() == 1 ? broken : broken.in(folder);
+            }
+        }
+        if (!credits.isEmpty()) {
+            try (Scratch scratch = new Scratch(scratchParent);
+                    Database database = open(scratch)) {
+                CreditCheck.checkIdsDiffer(credits, database);
             }
         }
         return verified;
     }
 
     /** Takes the exports from before the first that is to be verified. Where periods are neighbours, their seals must be too. */
-    private void addEvidence(List<Path> evidence, Path first, KnownArchive known) throws IOException {
+    private void addEvidence(List<Path> evidence, Path first, KnownArchive known, List<Path> credits)
+            throws IOException {
         if (evidence.isEmpty()) {
             return;
         }
@@ -104,6 +115,7 @@ public final class Verifier {
                 for (int shard = 0; shard < export.seal().clickShards().size(); shard++) {
                     known.add(export, shard, ExportedArchive.segments(export, shard, database));
                 }
+                credits.addAll(CreditCheck.filesOf(export));
                 later = export.seal();
             } catch (BrokenArchiveException broken) {
                 throw broken.in(folder);
@@ -126,6 +138,7 @@ public final class Verifier {
         long invoices = 0;
         try (Database database = open(scratch)) {
             recount.compare(database);
+            CreditCheck.run(export, database);
             for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
                 new ChainCheck(export, shard).run(database);
                 new InvoiceCheck(export, shard).run(database);
@@ -148,6 +161,8 @@ public final class Verifier {
                 seal.costMicros(),
                 invoices,
                 seal.recount().adjustments(),
+                seal.credits() == null ? 0 : seal.credits().count(),
+                seal.credits() == null ? BigInteger.ZERO : seal.credits().amountMicros(),
                 seal.clickShards().stream()
                         .flatMap(shard -> shard.carriedFiles().stream())
                         .mapToLong(SealedPeriod.CarriedFile::rows)
@@ -195,6 +210,7 @@ public final class Verifier {
 
     private void checkFollows(Export earlier, Export later, Scratch scratch) {
         requireFollows(earlier, later.seal());
+        CreditCheck.checkFollows(earlier.seal(), later.seal());
         SealedPeriod.LedgerShard last = earlier.seal().ledgerShards().getLast();
         requireNumber(later.seal().ledgerShards().getFirst(), last.firstInvoiceNumber() + last.invoices());
         try (Database database = open(scratch)) {

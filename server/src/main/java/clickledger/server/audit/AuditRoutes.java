@@ -95,7 +95,7 @@ public final class AuditRoutes {
                         .to(PARQUET, this::file),
                 Route.get(
                                 "/v1/periods/{period}/ledger/{shard}/{table}",
-                                "One ledger shard's entries, publishes, adjustments, invoices or lines of a sealed period")
+                                "One ledger shard's entries, publishes, adjustments, invoices or lines of a sealed period, or control-0's credits")
                         .audited()
                         .allow(Role.FINANCE)
                         .paged()
@@ -179,15 +179,19 @@ public final class AuditRoutes {
     }
 
     private CompletableFuture<TableRows> table(Call call) {
-        ShardId shard = shard(call, ShardId.Kind.LEDGER);
+
         String label = call.text("table");
         Table table = Arrays.stream(Table.values())
                 .filter(known -> known.label().equals(label))
                 .findAny()
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "an export has no such table"));
+        ShardId shard = table == Table.CREDITS
+                ? node.shardNamed(call.text("shard"), List.of(ShardId.CONTROL))
+                : shard(call, ShardId.Kind.LEDGER);
         Page page = new Page(call.limit(), call.optionalText("cursor"));
         return seals.of(call.period("period"))
-                .thenCompose(seal -> new AuditTables(node.forCall(call), seal, shard, formatting).read(table, page))
+                .thenCompose(seal ->
+                        new AuditTables(node.forCall(call), call.caller(), seal, shard, formatting).read(table, page))
                 .thenApply(rows -> new TableRows(table.columns(), rows.rows(), rows.nextCursor()));
     }
 

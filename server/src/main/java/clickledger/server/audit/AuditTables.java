@@ -1,5 +1,7 @@
 package clickledger.server.audit;
 
+import clickledger.core.credits.Credit;
+import clickledger.core.credits.CreditEntry;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.InvoiceReads;
@@ -14,17 +16,20 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.recount.audit.Table;
+import clickledger.server.billing.CreditPage;
+import clickledger.server.http.Caller;
 import clickledger.server.http.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One ledger shard's part of a sealed period, as rows in the order of {@link Table#columns}. */
-record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatting) {
+/** One ledger's part of a sealed period, as rows in the order of {@link Table#columns}. */
+record AuditTables(NodeServices node, Caller caller, Seal seal, ShardId shard, Executor formatting) {
     record Rows(List<List<String>> rows, @Nullable String nextCursor) {}
 
     CompletableFuture<Rows> read(Table table, Page page) {
@@ -34,6 +39,7 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatt
             case ADJUSTMENTS -> chain(page, AuditTables::adjustments);
             case INVOICES -> invoices(page);
             case LINES -> lines(page);
+            case CREDITS -> credits(page);
         };
     }
 
@@ -126,6 +132,31 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatt
                                         .toList(),
                                 answer.nextCursor()),
                         formatting);
+    }
+
+    private CompletableFuture<Rows> credits(Page page) {
+        if (seal.credits() == null) {
+            return CompletableFuture.completedFuture(new Rows(List.of(), null));
+        }
+        return CreditPage.billed(node, caller, seal.period(), null, page)
+                .thenApply(read -> new Rows(
+                        read.entries().stream().map(AuditTables::creditRow).toList(), read.nextCursor()));
+    }
+
+    private static List<String> creditRow(CreditEntry entry) {
+        Credit credit = entry.credit();
+        return row(
+                entry.number(),
+                entry.stampMs(),
+                credit.advertiserId(),
+                credit.amountMicros(),
+                credit.kind().label(),
+                Objects.requireNonNullElse(credit.adId(), 0L),
+                credit.servicePeriod() == null ? "" : BillingCalendar.name(credit.servicePeriod()),
+                credit.id(),
+                entry.author(),
+                credit.reason(),
+                Objects.requireNonNullElse(credit.publicReason(), ""));
     }
 
     private static List<String> row(Object... values) {

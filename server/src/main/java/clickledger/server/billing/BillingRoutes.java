@@ -10,6 +10,7 @@ import clickledger.core.tokens.Role;
 import clickledger.server.billing.InvoiceExport.Format;
 import clickledger.server.billing.InvoiceRoutes.Invoice;
 import clickledger.server.http.Call;
+import clickledger.server.http.Caller;
 import clickledger.server.http.Download;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.RenderPool;
@@ -19,7 +20,7 @@ import clickledger.server.http.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Invoices for people and for accounting systems: an advertiser's list, the printed page, and whole periods as files. */
@@ -48,13 +49,14 @@ public final class BillingRoutes {
                 .allow(Role.ADVERTISER, Role.FINANCE)
                 .to(InvoicePrint.CONTENT_TYPE, this::print));
         for (Format format : Format.values()) {
-            routes.add(export("invoices", format, InvoiceExport::invoices));
-            routes.add(export("lines", format, InvoiceExport::lines));
+            routes.add(export("invoices", format, (export, _) -> export.invoices()));
+            routes.add(export("lines", format, (export, _) -> export.lines()));
+            routes.add(export("credits", format, InvoiceExport::credits));
         }
         return routes;
     }
 
-    private Route export(String table, Format format, Function<InvoiceExport, Download> rows) {
+    private Route export(String table, Format format, BiFunction<InvoiceExport, Caller, Download> rows) {
         String file = table + "." + Values.nameOf(format);
         return Route.get("/v1/periods/{period}/" + file, "All " + table + " of a sealed period, with a control total")
                 .audited()
@@ -62,7 +64,8 @@ public final class BillingRoutes {
                 .to(
                         format.contentType,
                         call -> seals.of(call.period("period"))
-                                .thenCompose(seal -> rows.apply(new InvoiceExport(node.forCall(call), seal, format))
+                                .thenCompose(seal -> rows.apply(
+                                                new InvoiceExport(node.forCall(call), seal, format), call.caller())
                                         .attachment(
                                                 format.contentType, BillingCalendar.name(seal.period()) + "-" + file)));
     }
@@ -71,7 +74,8 @@ public final class BillingRoutes {
         long advertiserId = call.id("advertiser");
         return seals.of(call.period("period"))
                 .thenCompose(seal -> SealedInvoices.read(node.forCall(call), seal, advertiserId, Page.first(1))
-                        .thenCompose(found -> new InvoicePrint(node.forCall(call), seal, found.invoice()).reply()));
+                        .thenCompose(found ->
+                                new InvoicePrint(node.forCall(call), seal, found.invoice()).reply(call.caller())));
     }
 
     private CompletableFuture<AdvertiserInvoices> invoicesOfAdvertiser(Call call) {

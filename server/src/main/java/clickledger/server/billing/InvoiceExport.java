@@ -1,11 +1,14 @@
 package clickledger.server.billing;
 
+import clickledger.core.credits.CreditEntry;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
+import clickledger.server.http.Caller;
 import clickledger.server.http.Csv;
 import clickledger.server.http.Download;
 import clickledger.server.http.Id;
@@ -21,7 +24,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a sealed period's invoices, or all their lines, as one file. It holds nothing but sealed facts, so its bytes
+ * All of a sealed period's invoices, lines or credits, as one file. It holds nothing but sealed facts, so its bytes
  * are the same every time. The last row is a control total, which is written only if the rows add up to the seal.
  */
 final class InvoiceExport {
@@ -39,7 +42,8 @@ final class InvoiceExport {
             "amount_due",
             "amount",
             "rows",
-            "series");
+            "series",
+            "credits_micros");
     private static final List<String> LINE_COLUMNS = List.of(
             "type",
             "period",
@@ -52,6 +56,23 @@ final class InvoiceExport {
             "cost_micros",
             "rows");
 
+    private static final List<String> CREDIT_COLUMNS = List.of(
+            "type",
+            "period",
+            "number",
+            "credit_id",
+            "advertiser_id",
+            "kind",
+            "ad_id",
+            "service_period",
+            "currency",
+            "amount_micros",
+            "reason",
+            "public_reason",
+            "author",
+            "received_at",
+            "rows");
+
     private final NodeServices node;
     private final Seal seal;
     private final Format format;
@@ -59,6 +80,7 @@ final class InvoiceExport {
     private Amounts total = Amounts.ZERO;
     private BigInteger roundingMicros = BigInteger.ZERO;
     private BigInteger amountDue = BigInteger.ZERO;
+    private CreditSum credited = CreditSum.ZERO;
     private long rows;
 
     enum Format {
@@ -80,7 +102,10 @@ final class InvoiceExport {
     }
 
     Download invoices() {
-        Download download = start(INVOICE_COLUMNS);
+        // A period from before the first credit keeps the bytes that it had.
+        List<String> columns =
+                seal.credits() == null ? INVOICE_COLUMNS.subList(0, INVOICE_COLUMNS.size() - 1) : INVOICE_COLUMNS;
+        Download download = start(columns);
         for (ShardId shard : node.shardMap().ledgerShards()) {
             long firstNumber = seal.ledgers().get(shard).firstInvoiceNumber();
             download.add(
@@ -89,11 +114,10 @@ final class InvoiceExport {
                             new InvoiceReads.ListInvoices(seal.period(), firstNumber, new Page(PAGE_ROWS, cursor))),
                     InvoiceReads.Invoices::nextCursor,
                     page -> render(
-                            INVOICE_COLUMNS,
-                            page.invoices().stream().map(this::row).toList()));
+                            columns, page.invoices().stream().map(this::row).toList()));
         }
         return download.add(() -> end(
-                INVOICE_COLUMNS,
+                columns,
                 Arrays.asList(
                         "total",
                         period,
@@ -107,7 +131,8 @@ final class InvoiceExport {
                         amountDue,
                         amount(amountDue),
                         rows,
-                        ClusterSpec.seriesOf(seal.clusterId()))));
+                        ClusterSpec.seriesOf(seal.clusterId()),
+                        sealedCredits())));
     }
 
     Download lines() {
@@ -134,10 +159,72 @@ final class InvoiceExport {
                         rows)));
     }
 
+    Download credits(Caller caller) {
+        Download download = start(CREDIT_COLUMNS);
+        if (seal.creditSum().count() > 0) {
+            download.add(
+                    cursor -> CreditPage.billed(node, caller, seal.period(), null, new Page(PAGE_ROWS, cursor)),
+                    CreditPage::nextCursor,
+                    page -> render(
+                            CREDIT_COLUMNS,
+                            page.entries().stream().map(this::row).toList()));
+        }
+        return download.add(() -> render(
+                CREDIT_COLUMNS,
+                List.of(Arrays.<@Nullable Object>asList(
+                        "total",
+                        period,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        seal.currency(),
+                        sealedCredits(),
+                        null,
+                        null,
+                        null,
+                        null,
+                        credited.count()))));
+    }
+
+    /** The sum of the credits in the rows, if it is the seal's. */
+    private BigInteger sealedCredits() {
+        if (!credited.equals(seal.creditSum())) {
+            throw new IllegalStateException(
+                    "the credits of " + period + " add up to " + credited + ", which is not what was sealed");
+        }
+        return credited.micros();
+    }
+
+    private List<@Nullable Object> row(CreditEntry entry) {
+        CreditRoutes.CreditLine line =
+                CreditRoutes.CreditLine.of(entry, node.spec().calendar(), true);
+        credited = credited.plus(CreditSum.of(line.amountMicros()));
+        return Arrays.asList(
+                "credit",
+                period,
+                line.number(),
+                line.creditId(),
+                line.advertiserId(),
+                line.kind(),
+                line.adId(),
+                line.servicePeriod(),
+                seal.currency(),
+                line.amountMicros(),
+                line.reason(),
+                line.publicReason(),
+                line.author(),
+                line.receivedAt(),
+                null);
+    }
+
     private List<@Nullable Object> row(InvoiceReads.Invoice invoice) {
         Amounts billed = count(invoice.total());
         roundingMicros = roundingMicros.add(invoice.roundingMicros());
         amountDue = amountDue.add(invoice.amountDue());
+        credited = credited.plus(invoice.creditSum());
         return Arrays.asList(
                 "invoice",
                 period,
@@ -151,7 +238,8 @@ final class InvoiceExport {
                 invoice.amountDue(),
                 amount(invoice.amountDue()),
                 null,
-                ClusterSpec.seriesOf(seal.clusterId()));
+                ClusterSpec.seriesOf(seal.clusterId()),
+                invoice.creditSum().micros());
     }
 
     private List<@Nullable Object> row(InvoiceReads.Line line) {
@@ -193,7 +281,8 @@ final class InvoiceExport {
 
     private byte[] render(List<String> columns, List<List<@Nullable Object>> page) {
         if (format == Format.CSV) {
-            return Csv.rows(page);
+            return Csv.rows(
+                    page.stream().map(row -> row.subList(0, columns.size())).toList());
         }
         return Json.writeLines(page.stream().map(row -> fields(columns, row)).toList());
     }

@@ -2,6 +2,7 @@ package clickledger.server.billing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.credits.Credit;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.InvoiceReads.Invoice;
@@ -13,6 +14,7 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.sealing.Seal;
+import clickledger.server.http.Caller;
 import clickledger.server.http.Download;
 import clickledger.server.http.Money;
 import clickledger.server.http.NodeServices;
@@ -25,6 +27,7 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** One invoice as a page to print. It is streamed, since an invoice can have 250,000 lines. */
@@ -39,6 +42,7 @@ final class InvoicePrint {
     private final Invoice invoice;
     private Amounts ownDay = Amounts.ZERO;
     private boolean anyPriorChange;
+    private boolean anyCredit;
 
     InvoicePrint(NodeServices node, Seal seal, Invoice invoice) {
         this.node = node;
@@ -46,7 +50,7 @@ final class InvoicePrint {
         this.invoice = invoice;
     }
 
-    CompletableFuture<Reply> reply() {
+    CompletableFuture<Reply> reply(Caller caller) {
         long advertiserId = invoice.advertiserId();
         return new Download()
                 .add(() -> render("invoice-head", summary()))
@@ -61,6 +65,13 @@ final class InvoicePrint {
                                         seal.period(), advertiserId, new Page(PAGE_ROWS, cursor))),
                         PriorChangeList::nextCursor,
                         this::priorChanges)
+                .add(
+                        cursor -> invoice.credits() == null
+                                ? CompletableFuture.completedFuture(CreditPage.EMPTY)
+                                : CreditPage.billed(
+                                        node, caller, seal.period(), advertiserId, new Page(PAGE_ROWS, cursor)),
+                        CreditPage::nextCursor,
+                        this::credits)
                 .add(() -> render("invoice-totals", summary()))
                 .reply(CONTENT_TYPE)
                 .thenApply(reply ->
@@ -109,6 +120,33 @@ final class InvoicePrint {
                 "cost", micros(change.delta().costMicros()));
     }
 
+    private byte[] credits(CreditPage page) {
+        boolean first = !anyCredit && !page.entries().isEmpty();
+        anyCredit |= first;
+        return render(
+                "invoice-credits",
+                Map.of(
+                        "first",
+                        first,
+                        "credits",
+                        page.entries().stream()
+                                .map(entry -> creditRow(entry.credit()))
+                                .toList()));
+    }
+
+    /** The page is for the advertiser, whoever prints it. Its amounts add up to the bill, so a credit is negative. */
+    private static Map<String, String> creditRow(Credit credit) {
+        return Map.of(
+                "id", credit.id(),
+                "kind",
+                        (credit.amountMicros() > 0 ? "Credit" : "Charge") + " ("
+                                + credit.kind().label() + ")",
+                "reason", Objects.toString(credit.publicReason(), ""),
+                "ad", Objects.toString(credit.adId(), ""),
+                "day", credit.servicePeriod() == null ? "" : BillingCalendar.name(credit.servicePeriod()),
+                "amount", micros(BigInteger.valueOf(-credit.amountMicros())));
+    }
+
     private static String inWords(Reason reason) {
         return switch (reason) {
             case ON_TIME, LATE -> "Clicks that arrived after that day was closed";
@@ -130,6 +168,9 @@ final class InvoicePrint {
         fields.put("clicks", count(invoice.total().clicks()));
         fields.put("ownDay", micros(ownDay.costMicros()));
         fields.put("earlierDays", micros(invoice.total().minus(ownDay).costMicros()));
+        if (invoice.credits() != null) {
+            fields.put("credits", micros(invoice.credits().micros().negate()));
+        }
         fields.put("rounding", micros(invoice.roundingMicros()));
         fields.put("dueLabel", invoice.amountDue().signum() < 0 ? "Amount credited" : "Amount due");
         fields.put(

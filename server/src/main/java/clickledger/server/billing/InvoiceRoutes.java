@@ -9,6 +9,7 @@ import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
 import clickledger.server.http.Call;
+import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
@@ -19,6 +20,7 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ public final class InvoiceRoutes {
     private final NodeServices node;
     private final SealCache seals;
 
-    /** An invoice without its lines. Its series and number name it together. {@code amountDue} is in the currency's minor unit. */
+    /** An invoice without its lines. Its series and number name it together. {@code amountDue} is the cost less the credits, in the currency's minor unit. */
     public record Invoice(
             String series,
             long number,
@@ -37,6 +39,8 @@ public final class InvoiceRoutes {
             long clicks,
             long voided,
             BigInteger costMicros,
+            long creditCount,
+            BigInteger creditsMicros,
             BigInteger amountDue,
             BigInteger roundingMicros) {
 
@@ -54,6 +58,8 @@ public final class InvoiceRoutes {
                     invoice.total().clicks(),
                     invoice.total().voided(),
                     invoice.total().costMicros(),
+                    invoice.creditSum().count(),
+                    invoice.creditSum().micros(),
                     invoice.amountDue(),
                     invoice.roundingMicros());
         }
@@ -74,7 +80,11 @@ public final class InvoiceRoutes {
     record InvoiceWithLines(
             @JsonUnwrapped Invoice invoice,
             List<Line> lines,
+            List<CreditRoutes.CreditLine> credits,
             @Nullable String nextCursor) {}
+
+    /** An invoice's lines and its credits are paged side by side. Each part is null once its list has ended. */
+    record LinesAndCredits(@Nullable String lines, @Nullable String credits) {}
 
     record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {}
 
@@ -93,9 +103,12 @@ public final class InvoiceRoutes {
                         .allow(Role.FINANCE)
                         .paged()
                         .json(Invoices.class, this::invoices),
-                Route.get("/v1/periods/{period}/invoices/{advertiser}", "One invoice, with a page of its lines")
+                Route.get(
+                                "/v1/periods/{period}/invoices/{advertiser}",
+                                "One invoice, with a page of its lines and of its credits")
                         .allow(Role.ADVERTISER, Role.FINANCE)
                         .paged()
+                        .rowsOfUpTo(CreditRoutes.ROW_BYTES)
                         .json(InvoiceWithLines.class, this::invoice));
     }
 
@@ -103,14 +116,45 @@ public final class InvoiceRoutes {
         long advertiserId = call.id("advertiser");
 
         Page page = LedgerQueries.page(call);
+        // Where no credits are left, the cursor is the ledger shard's own.
+        LinesAndCredits at = Optional.ofNullable(page.cursor())
+                .flatMap(text -> Cursors.decode(LinesAndCredits.class.getSimpleName(), text, LinesAndCredits.class))
+                .orElse(new LinesAndCredits(page.cursor(), null));
+        boolean isFirst = page.cursor() == null;
+        boolean hasLines = isFirst || at.lines() != null;
+        NodeServices reader = node.forCall(call);
         return seals.of(call.period("period"))
-                .thenCompose(seal -> SealedInvoices.read(node.forCall(call), seal, advertiserId, page)
-                        .thenCompose(found -> LedgerQueries.view(
-                                found.lines(),
-                                () -> new InvoiceWithLines(
-                                        Invoice.of(found.invoice(), seal),
-                                        found.lines().stream().map(Line::of).toList(),
-                                        found.nextCursor()))));
+                .thenCompose(seal -> SealedInvoices.read(
+                                reader,
+                                seal,
+                                advertiserId,
+                                hasLines ? new Page(page.limit(), at.lines()) : Page.first(1))
+                        .thenCompose(found -> {
+                            boolean hasCredits = found.invoice().credits() != null && (isFirst || at.credits() != null);
+                            CompletableFuture<CreditPage> credits = hasCredits
+                                    ? CreditPage.billed(
+                                            reader,
+                                            call.caller(),
+                                            seal.period(),
+                                            advertiserId,
+                                            new Page(page.limit(), at.credits()))
+                                    : CompletableFuture.completedFuture(CreditPage.EMPTY);
+                            InvoiceReads.InvoiceWithLines lines = hasLines
+                                    ? found
+                                    : new InvoiceReads.InvoiceWithLines(found.invoice(), List.of(), null);
+                            return credits.thenCompose(read ->
+                                    LedgerQueries.view(lines.lines(), () -> view(call.caller(), seal, lines, read)));
+                        }));
+    }
+
+    private InvoiceWithLines view(Caller caller, Seal seal, InvoiceReads.InvoiceWithLines found, CreditPage credits) {
+        return new InvoiceWithLines(
+                Invoice.of(found.invoice(), seal),
+                found.lines().stream().map(Line::of).toList(),
+                CreditRoutes.CreditLine.all(credits.entries(), node.spec().calendar(), caller),
+                credits.nextCursor() == null
+                        ? found.nextCursor()
+                        : Cursors.encode(new LinesAndCredits(found.nextCursor(), credits.nextCursor())));
     }
 
     private CompletableFuture<Invoices> invoices(Call call) {

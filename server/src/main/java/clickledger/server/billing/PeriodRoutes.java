@@ -39,6 +39,8 @@ public final class PeriodRoutes {
             Instant cut,
             @Nullable Long clicks,
             @Nullable BigInteger costMicros,
+            @Nullable Long creditCount,
+            @Nullable BigInteger creditsMicros,
             @Nullable Reconciliation recount,
             @Nullable String sealHash,
             @Nullable String previousSealHash) {}
@@ -89,6 +91,8 @@ public final class PeriodRoutes {
                 Instant.ofEpochMilli(calendar.cutMs(status.period())),
                 seal == null ? null : seal.clicks(),
                 seal == null ? null : seal.costMicros(),
+                seal == null ? null : seal.creditSum().count(),
+                seal == null ? null : seal.creditSum().micros(),
                 seal == null ? null : seal.recount(),
                 seal == null ? null : seal.hash(),
                 seal == null ? null : seal.previousHash());

@@ -6,6 +6,7 @@ import clickledger.core.model.ClickIds;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import com.ethlo.time.MutableDateTimeBuffer;
+import java.math.BigInteger;
 import java.util.Locale;
 import tools.jackson.core.JsonToken;
 
@@ -52,6 +53,17 @@ final class FieldReader {
                     + MAX_COST_MICROS);
         }
         return cost;
+    }
+
+    /** Not zero, and at most {@code most} either way. */
+    long signedMicros(String name, JsonValue json, long most) {
+        requireWhole(name, json, "a whole number of micros");
+        BigInteger micros = new BigInteger(json.text());
+        if (micros.signum() == 0 || micros.abs().compareTo(BigInteger.valueOf(most)) > 0) {
+            throw Problem.invalid(name + " " + Values.quote(json.text()) + " is out of range; it must be from 1 to "
+                    + most + ", with a minus for a charge");
+        }
+        return micros.longValueExact();
     }
 
     /** The code may be in either case. An empty one names no currency. */

@@ -44,6 +44,7 @@ public record WriteAnswer(
         NO_VOID,
         VOID_CAME_LATER,
         TOO_MANY_WAITING,
+        PERIOD_FULL,
         RETRACTED,
         UNMATCHED,
         OVERLOADED,

@@ -43,7 +43,8 @@ class RequestCheckTest {
                                 .detail())
                         .as(tried.getLast())
                         .contains("no query parameter 'stray'");
-                if (!List.of("POST /v1/clicks", "POST /v1/verdicts").contains(tried.getLast())) {
+                if (!List.of("POST /v1/clicks", "POST /v1/verdicts", "POST /v1/credits", "POST /v1/credits/preview")
+                        .contains(tried.getLast())) {
                     assertThat(client.send(method, path, "{\"stray\": 1}".getBytes(UTF_8))
                                     .join()
                                     .detail())

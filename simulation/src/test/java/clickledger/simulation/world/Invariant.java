@@ -16,6 +16,8 @@ public enum Invariant {
 
     /** A seal and its invoices bill what the rules bill to the period, and never change. */
     SEAL_IS_EXACT_AND_FINAL,
+    /** Each confirmed credit has one entry, which never changes, and its id no other. */
+    CREDITS_COUNT_ONCE,
 
     /** Positions are gapless, stamps never go back, and no segment spans a cut. */
     ARCHIVE_IS_WHOLE,

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import clickledger.core.io.Sha256;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditPostings;
+import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.InvoiceReads;
@@ -17,11 +19,13 @@ import clickledger.core.ledger.InvoiceTree;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.replica.SaveCheckpoint;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +53,44 @@ class ClosingTest {
                         .lines())
                 .extracting(Line::adId, Line::servicePeriod)
                 .containsExactly(tuple(1L, DAY + 1), tuple(2L, DAY), tuple(2L, DAY + 1));
+    }
+
+    @Test
+    void aCloseWaitsForEveryPageOfItsCreditsAlsoAcrossRestarts() {
+        CreditPostings.Builder builder = new CreditPostings.Builder();
+        LongStream.rangeClosed(1, 100_000).forEach(advertiserId -> builder.add(2 * advertiserId, CreditSum.of(10_000)));
+        CreditPostings credits = builder.build();
+        Sealing.ClosePeriod close = new Sealing.ClosePeriod(DAY, 0, credits.total());
+        assertThat(credits.pages()).hasSize(2);
+        drain(DAY, clicksOf(DAY, 3, 4));
+
+        List.of(1, 0, 0).forEach(page -> shard.call(credits.post(DAY, page)));
+        assertThatThrownBy(() -> shard.call(close)).hasMessageContaining("has not closed");
+        shard.call(new SaveCheckpoint());
+        shard.restart();
+        shard.call(credits.post(DAY, 1));
+
+        Sealing.ClosedPeriod closed = shard.call(close);
+        assertThat(closed.credits()).isEqualTo(credits.total());
+        assertThat(closed.invoices()).isEqualTo(100_001);
+        assertThat(invoices(DAY, 1).subList(0, 4))
+                .map(invoice -> invoice.amountDue().longValueExact())
+                .containsExactly(-1L, 1L, 0L, -1L);
+    }
+
+    @Test
+    void aPeriodIsReopenedOnlyForTheCreditsThatItBilled() {
+        CreditPostings.Builder builder = new CreditPostings.Builder();
+        builder.add(17, CreditSum.of(10_000));
+        CreditPostings credits = builder.build();
+        close(DAY, clicksOf(DAY, 17));
+
+        shard.call(new CreditPostings.Reopen(DAY, null));
+        shard.call(credits.post(DAY, 0));
+        shard.call(new Sealing.ClosePeriod(DAY, 0, credits.total()));
+        shard.call(new CreditPostings.Reopen(DAY, null));
+
+        assertThat(invoices(DAY, 1)).map(InvoiceReads.Invoice::credits).containsExactly(CreditSum.of(10_000));
     }
 
     @Test

@@ -112,8 +112,10 @@ public final class TokenRoutes {
             throw Problem.conflict("the name admin is that of the token that creation made");
         }
         Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
-        if (role == Role.SPEND && !node.allows(FormatGate.SPEND)) {
-            throw Problem.conflict("no token can have the role spend until the upgrade is finished");
+        if ((role == Role.SPEND && !node.allows(FormatGate.SPEND))
+                || (role == Role.CREDITS && !node.allows(FormatGate.CREDITS))) {
+            throw Problem.conflict(
+                    "no token can have the role " + Values.nameOf(role) + " until the upgrade is finished");
         }
         if ((role == Role.ADVERTISER) != (wanted.advertiserId() != null)) {
             throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");

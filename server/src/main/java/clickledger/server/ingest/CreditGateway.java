@@ -1,0 +1,207 @@
+package clickledger.server.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.credits.Credit;
+import clickledger.core.credits.CreditRequests;
+import clickledger.core.io.FormatGate;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Bytes;
+import clickledger.server.http.Call;
+import clickledger.server.http.Id;
+import clickledger.server.http.Json;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that take credits and charges. They work on a thread of their own, so that no click waits for them. */
+public final class CreditGateway {
+    private static final int MAX_BODY_BYTES = 16 << 20;
+    private static final long MAX_BYTES_UNDER_WAY = 16 << 20;
+
+    /** What a request counts for at least, which bounds their number. */
+    private static final int LEAST_BYTES = 4 << 10;
+
+    private static final long ANSWER_WITHIN_MS = 4500;
+    private static final long SHORTEST_TRY_MS = 500;
+
+    private final NodeServices node;
+    private final AtomicLong bytesUnderWay = new AtomicLong();
+
+    /** Each request has one task at a time, so admission bounds the queue. */
+    private final Executor thread = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("credits").daemon().factory());
+
+    /** What {@link CreditReader} takes, for the API description. */
+    record CreditItem(
+            String creditId,
+            Id advertiserId,
+            long amountMicros,
+            Credit.Kind kind,
+            String reason,
+            @Nullable String publicReason,
+            @Nullable Id adId,
+            @Nullable LocalDate servicePeriod,
+            @Nullable String currency) {}
+
+    /** What sending would answer. The sums are of the items that would be accepted, and neither is negative. */
+    record CreditPreview(@JsonUnwrapped WriteAnswer answer, BigInteger creditedMicros, BigInteger chargedMicros) {}
+
+    public CreditGateway(NodeServices node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/credits", "Credit or charge advertisers on their next invoice")
+                        .audited()
+                        .allow(Role.CREDITS)
+                        .takesBatchesOf(CreditItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .to(
+                                WriteAnswer.class,
+                                call -> take(call, false)
+                                        .thenApply(Sending::answer)
+                                        .thenApply(answer ->
+                                                Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson()))),
+                Route.post("/v1/credits/preview", "What these credits would do. It changes nothing")
+                        .allow(Role.CREDITS, Role.FINANCE)
+                        .takesBatchesOf(CreditItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .to(
+                                CreditPreview.class,
+                                call -> take(call, true)
+                                        .thenApply(Sending::preview)
+                                        .thenApply(preview -> Reply.of(
+                                                preview.answer().httpStatus(),
+                                                Json.CONTENT_TYPE,
+                                                Json.write(preview)))));
+    }
+
+    private void requireRoom() {
+        if (bytesUnderWay.get() >= MAX_BYTES_UNDER_WAY) {
+            throw Problem.overloaded("too many credits are under way; nothing was stored, so send it again");
+        }
+    }
+
+    private CompletableFuture<Sending> take(Call call, boolean preview) {
+        if (!node.allows(FormatGate.CREDITS)) {
+            throw Problem.conflict(
+                    "credits can't be sent until the upgrade is finished; run clickledger upgrade finish");
+        }
+        requireRoom();
+        String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
+        BodyFormat format = BodyFormat.of(contentType);
+        Bytes body = Bytes.of(call.body().copy());
+        Sending sending = new Sending(call.caller().name(), preview, body.length());
+        long bytes = Math.max(LEAST_BYTES, body.length());
+        bytesUnderWay.addAndGet(bytes);
+        return CompletableFuture.runAsync(
+                        () -> BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, sending.batch), thread)
+                .thenComposeAsync(_ -> sending.sendRest().exceptionallyAsync(sending::refuseRest, thread), thread)
+                .whenComplete((_, _) -> bytesUnderWay.addAndGet(-bytes));
+    }
+
+    /** One request. Its parts go one after another, so that of two credits with one id the first wins. */
+    private final class Sending {
+        private final String author;
+        private final boolean preview;
+        private final ParsedBatch<CreditPart> batch;
+        private final List<ItemResult> results = new ArrayList<>();
+        private final long startNs = System.nanoTime();
+        private int answeredParts;
+
+        Sending(String author, boolean preview, int bodyBytes) {
+            this.author = author;
+            this.preview = preview;
+            batch = new ParsedBatch<>(new CreditReader(node.spec().currency()), node.shardMap(), bodyBytes);
+        }
+
+        CompletableFuture<Sending> sendRest() {
+            if (answeredParts == batch.parts().size()) {
+                return completedFuture(this);
+            }
+            long leftMs = ANSWER_WITHIN_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+            if (leftMs < SHORTEST_TRY_MS) {
+                return CompletableFuture.failedFuture(
+                        new Refusal(Refusal.Code.OVERLOADED, "no time was left for it; send it again"));
+            }
+            CreditPart part = batch.parts().get(answeredParts).part();
+            return node.shards()
+                    .callLeader(ShardId.CONTROL, CreditRequests.Store.of(author, part.credits(), preview), leftMs)
+                    .thenComposeAsync(
+                            outcomes -> {
+                                outcomes.notAccepted().forEach(item -> results.add(part.resultOf(item)));
+                                answeredParts++;
+                                return sendRest();
+                            },
+                            thread);
+        }
+
+        Sending refuseRest(Throwable failure) {
+            Refusal refusal = Refusal.of(failure);
+            for (ParsedBatch.Routed<CreditPart> routed :
+                    batch.parts().subList(answeredParts, batch.parts().size())) {
+                for (int item = 0; item < routed.part().items(); item++) {
+                    results.add(ItemResult.retry(routed.part().indexOf(item), refusal));
+                }
+            }
+            return this;
+        }
+
+        WriteAnswer answer() {
+            List<ItemResult> all = new ArrayList<>(results);
+            all.addAll(batch.invalid());
+            return WriteAnswer.of(batch.items(), all, false);
+        }
+
+        /** Nothing was stored, so the shard could not see that an item repeats the id of an earlier part's. */
+        CreditPreview preview() {
+            BitSet notAccepted = new BitSet();
+            results.forEach(result -> notAccepted.set(result.index()));
+            Map<String, Credit> accepted = new HashMap<>();
+            for (ParsedBatch.Routed<CreditPart> routed : batch.parts()) {
+                CreditPart part = routed.part();
+                for (int item = 0; item < part.items(); item++) {
+                    Credit credit = part.credits().get(item);
+                    Credit first =
+                            notAccepted.get(part.indexOf(item)) ? null : accepted.putIfAbsent(credit.id(), credit);
+                    if (first != null) {
+                        results.add(part.resultOf(CreditRequests.NotAccepted.ofRepeat(item, first, credit)));
+                    }
+                }
+            }
+            return new CreditPreview(answer(), sum(accepted.values(), 1), sum(accepted.values(), -1));
+        }
+
+        private static BigInteger sum(Collection<Credit> credits, int sign) {
+            return credits.stream()
+                    .map(credit -> BigInteger.valueOf(Math.max(0, sign * credit.amountMicros())))
+                    .reduce(BigInteger.ZERO, BigInteger::add);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package clickledger.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.credits.CreditRequests;
+import clickledger.core.replica.Refusal;
+import clickledger.server.http.FakeCluster;
+import clickledger.server.http.TestClient;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The gateway's side of credits, when the control shard can't take them. */
+class CreditGatewayTest {
+    private static final String CREDIT = """
+            {"credit_id": "a", "advertiser_id": 17, "amount_micros": -5, "kind": "pricing", "reason": "why"}""";
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @Test
+    void creditsAndTheirRoleWaitForTheEndOfAnUpgrade() {
+        cluster.upgraded = false;
+        assertThat(List.of(
+                        cluster.client().post("/v1/credits", CREDIT),
+                        cluster.client().post("/v1/credits/preview", CREDIT),
+                        cluster.client().get("/v1/credits"),
+                        cluster.client().post("/v1/tokens", "{\"name\": \"desk\", \"role\": \"credits\"}")))
+                .allMatch(
+                        answer -> answer.status() == 409 && answer.detail().contains("until the upgrade is finished"));
+        assertThat(cluster.asked(CreditRequests.Store.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 429, overloaded", "UNAVAILABLE, 503, unavailable", "UNKNOWN, 503, unknown"})
+    void aRefusalConfirmsNothing(Refusal.Code refusal, int status, String code) {
+        cluster.on(CreditRequests.Store.class, (_, _) -> {
+            throw new Refusal(refusal, "no");
+        });
+
+        TestClient.Answer answer = cluster.client().post("/v1/credits", "[{}, " + CREDIT + "]");
+
+        assertThat(answer.status()).isEqualTo(status);
+        assertThat(answer.json().get("accepted").intValue()).isZero();
+        assertThat(answer.json().get("results").findValuesAsString("code")).containsExactly("invalid", code);
+    }
+
+    @Test
+    void aBodyThatIsNoBatchIsRefusedWhole() {
+        assertThat(cluster.client().post("/v1/credits", "[" + CREDIT).status()).isEqualTo(400);
+        assertThat(cluster.client()
+                        .post("/v1/credits", Collections.nCopies(10_001, CREDIT).toString())
+                        .status())
+                .isEqualTo(413);
+        assertThat(cluster.asked(CreditRequests.Store.class)).isEmpty();
+    }
+}
