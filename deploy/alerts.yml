@@ -87,6 +87,14 @@ groups:
           summary: "{{ $labels.instance }} is down."
           runbook: docs/runbooks.md#nodedown
 
+      - alert: NodeSlow
+        expr: max by (job, node) (avg_over_time(clickledger_node_avoided{kind="slow"}[10m])) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} is much slower than the others, so leads and clients avoid it."
+          runbook: docs/runbooks.md#nodeslow
+
       # The second line catches a voter that has gone. It compares with a number that held for an hour, as a move's doesn't.
       - alert: ShardLacksReplicas
         expr: |

@@ -76,6 +76,7 @@ tests:
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
       - {series: 'clickledger_certificate_invalid', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
+      - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="ConfirmationsSlow"}', value: 1}
           - {labels: '{alertname="ClicksRejected"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="NodeSlow"}', value: 1}
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
           - {labels: '{alertname="ElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ReplicaFailing"}', value: 1}

@@ -41,6 +41,7 @@ declare namespace Api {
     state: "ready" | "catching_up" | "down";
     url: string;
     zone: string;
+    avoided: { kind: "slow" | "draining" | "stopping"; detail: string } | null;
   }
   interface Shard {
     shard: string;

@@ -125,6 +125,8 @@ function nodesCard(rates, status) {
         badge(node.state, /** @type {const} */ ({ ready: "good", catching_up: "warn", down: "bad" })[node.state]),
         node.disk_low && badge("disk low", "bad"),
         node.clock_agrees === false && badge("clock off", "bad"),
+        node.avoided && badge(node.avoided.kind, "warn"),
+        node.avoided && h("div", { class: "muted note" }, `Avoided, because ${node.avoided.detail}.`),
       ],
     },
     numberColumn("Leads", (node) => count(status.shards.filter((shard) => shard.leader === node.id).length)),

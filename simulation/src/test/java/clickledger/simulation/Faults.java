@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 final class Faults {
     private static final long DAY_MS = 86_400_000;
     private static final int SICKNESS_RARITY = 5;
+    private static final int IMPAIRMENT_GAP_MS = 20_000;
     private static final int PUT_BACK_GAP_MS = 5000;
     private static final long[] SKEWS_MS = {900, -900, 5000, -5000, 172_800_000, -172_800_000};
     private static final List<String> STEPS = List.of(
@@ -103,6 +104,9 @@ final class Faults {
             sicknesses.add(() -> disks.changeColdDisk(anyNode()));
         }
         strike(mix, longestGapMs);
+        if (scheduler.chance(0.3)) {
+            strike(List.of(this::impairNetwork), IMPAIRMENT_GAP_MS);
+        }
         strike(sicknesses, SICKNESS_RARITY * longestGapMs);
         if (scheduler.chance(0.5)) {
             strike(List.of(() -> disks.putBackUnwitnessed(anyNode())), PUT_BACK_GAP_MS);
@@ -126,6 +130,7 @@ final class Faults {
         world.network().setTrouble(0);
         disks.heal();
         for (Node node : world.nodes()) {
+            world.network().impair(node.id(), 0, 0);
             node.crashWhen(null);
             node.skewClock(0);
             node.setDiskLow(false);
@@ -213,6 +218,13 @@ final class Faults {
                         .filter(other -> other.id() != node.id() && scheduler.chance(0.8))
                         .forEach(other -> world.network().silenceDataLane(node.id(), other.id())),
                 _ -> world.network().heal());
+    }
+
+    /** For long enough that the node is avoided. */
+    private void impairNetwork() {
+        int node = anyNode().id();
+        world.network().impair(node, pick(List.of(0, 50, 100)), pick(List.of(0.0, 0.02, 0.1)));
+        scheduler.after(random.nextInt(IMPAIRMENT_GAP_MS), () -> world.network().impair(node, 0, 0));
     }
 
     private void stickLoop() {

@@ -200,6 +200,7 @@ class LayeringTest {
                         "clickledger.core..",
                         "clickledger.storage..",
                         "clickledger.cluster.group..",
+                        "clickledger.cluster.health..",
                         "clickledger.cluster.life..",
                         "clickledger.cluster.log..")
                 .and()

@@ -32,6 +32,16 @@ record StatusPrinter(
                 health.get("now").stringValue("an unknown time"),
                 health.get("node"));
         health.get("checks").forEach(this::printCheck);
+        for (JsonNode node : health.get("nodes")) {
+            if (node.hasNonNull("avoided")) {
+                output.line(
+                        "%-11s node %s is %s: %s",
+                        "avoided",
+                        node.get("id"),
+                        node.at("/avoided/kind").stringValue(),
+                        node.at("/avoided/detail").stringValue());
+            }
+        }
         if (health.path("survives").isString()) {
             output.line("%-11s %s", "survives", health.get("survives").stringValue());
         }

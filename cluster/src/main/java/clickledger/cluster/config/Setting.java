@@ -53,6 +53,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Path> COLD_DIR = new Setting<>("cold.dir", "cold", "a folder", Path::of);
     public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m", "1k");
     public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m", "1k");
+    public static final Setting<Integer> SLOW_MS = number("slow.ms", "15", 1, 60_000);
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
@@ -82,7 +83,8 @@ public record Setting<T>(String name, String fallback, String expected, Function
             RETENTION_HOT,
             COLD_DIR,
             COPY_RATE,
-            SCRUB_RATE);
+            SCRUB_RATE,
+            SLOW_MS);
 
     /** Whether a cluster's bills are real. */
     public enum Purpose {

@@ -159,8 +159,8 @@ public final class Leadership {
                 .toList();
     }
 
-    public boolean readsSlowly(MemberId member) {
-        return lastHeard(member).filter(last -> last.fitness().readsSlowly()).isPresent();
+    public boolean isAvoided(MemberId member) {
+        return lastHeard(member).filter(last -> last.fitness().avoided()).isPresent();
     }
 
     /** Whether a commit would need a voter whose disk is at the reserve, because too few of the others store entries. */
@@ -259,7 +259,8 @@ public final class Leadership {
         Heard known = heard.get(member.node());
         boolean same = known != null
                 && known.member().equals(member)
-                && known.fitness().fitToLead() == fitness.fitToLead();
+                && known.fitness().fitToLead() == fitness.fitToLead()
+                && known.fitness().avoided() == fitness.avoided();
         heard.put(
                 member.node(), new Heard(member, fitness, known != null && same ? known.sinceMs() : loop.elapsedMs()));
     }

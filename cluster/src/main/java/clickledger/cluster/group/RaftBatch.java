@@ -65,7 +65,7 @@ record RaftBatch(boolean urgent, byte[] packed, List<byte[]> payloads) implement
             int flags = (letter.fitness().fitToLead() ? 1 : 0)
                     | (letter.fitness().diskLow() ? 2 : 0)
                     | (letter.fitness().pastCopying() ? 4 : 0)
-                    | (letter.fitness().readsSlowly() ? 8 : 0);
+                    | (letter.fitness().avoided() ? 8 : 0);
             letter.shard().writeTo(out);
             write(out, letter.from(), letter.to());
             write(out, letter.mark().run(), letter.mark().count(), flags);

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.compare.Replays;
 import clickledger.cluster.config.NodeConfig;
@@ -29,7 +30,7 @@ record HostServices(
         RaftNetwork raft,
         DiskIdentity identity,
         DiskSpace space,
-        ReadProbe reads,
+        NodeHealth health,
         Incidents incidents,
         MendHistory mends,
         Quarantine quarantine,

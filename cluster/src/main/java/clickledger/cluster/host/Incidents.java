@@ -12,9 +12,6 @@ final class Incidents {
     private long replicaFailures;
     private long repairedFiles;
     private boolean coldDiskHangs;
-    private boolean getsNoEntries;
-
-    private final Set<ShardId> withHungReads = new HashSet<>();
 
     synchronized void replicaFailed() {
         replicaFailures++;
@@ -26,32 +23,6 @@ final class Incidents {
 
     synchronized void setColdDiskHangs(boolean hangs) {
         coldDiskHangs = hangs;
-    }
-
-    synchronized void setGetsNoEntries(boolean none) {
-        getsNoEntries = none;
-    }
-
-    /** Whether most leaders' entries fail to arrive, though their heartbeats do. */
-    synchronized boolean getsNoEntries() {
-        return getsNoEntries;
-    }
-
-    synchronized void setReadHangs(ShardId shard, boolean hangs) {
-        if (hangs) {
-            withHungReads.add(shard);
-        } else {
-            withHungReads.remove(shard);
-        }
-    }
-
-    /** Of any replica's files. Such reads use up the threads that all share, and the others' then never begin. */
-    synchronized boolean aReadHangs() {
-        return !withHungReads.isEmpty();
-    }
-
-    synchronized void instanceEnded(ShardId shard) {
-        withHungReads.remove(shard);
     }
 
     synchronized HostReport report(

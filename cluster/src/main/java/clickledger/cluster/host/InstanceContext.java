@@ -234,6 +234,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public boolean isAvoided(int node) {
+        return services.shards().isAvoided(node);
+    }
+
+    @Override
     public void mended(Derived kind, String detail) {
         services.mends().add(instance.shard, kind, detail);
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.core.replica.Compute;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
 import clickledger.core.replica.ShardId;
@@ -12,8 +13,8 @@ import java.util.Optional;
 
 /**
  * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes home to
- * the node that creation chose and widens none. So moves always come to an end. A node whose reads are slow gives its leads
- * to those whose aren't, and gets none. It runs on the node's loop.
+ * the node that creation chose and widens none. So moves always come to an end. A node that is avoided gives all its leads
+ * at once to those that aren't, and gets none. It runs on the node's loop.
  */
 final class LeaderSpread {
     /** A node that has just come back is left alone while its compiler is busiest, and so is one that comes and goes. */
@@ -30,9 +31,11 @@ final class LeaderSpread {
 
     private record Made(long atMs, long waitMs) {}
 
+    private record Passing(int node, long atMs) {}
+
+    private final Map<ShardId, Passing> passing = new HashMap<>();
     private final Map<Move, Made> moves = new HashMap<>();
     private final HostServices services;
-    private boolean leaving;
     private long nextLookMs;
     private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
 
@@ -41,67 +44,90 @@ final class LeaderSpread {
         nextLookMs = services.nowMs();
     }
 
-    /** From now on this node's replicas pass their leads on, and take none that they can avoid. */
-    void leave() {
-        leaving = true;
-    }
-
-    boolean isLeaving() {
-        return leaving;
-    }
-
     /** Who takes over from a leader that must go. If its node is stopping there is time to choose one that has warmed up. */
     Optional<MemberId> successor(ShardId shard, Leadership leadership) {
-        List<MemberId> fit = leadership.successors(0);
-        if (!leaving) {
-            return fit.stream().findFirst();
-        }
-        List<MemberId> warm = leadership.successors(MIN_FIT_MS);
-        Map<Integer, Long> leads = leads(shard.kind());
-        return (warm.isEmpty() ? fit : warm)
-                .stream().min(Comparator.comparing(peer -> leads.getOrDefault(peer.node(), 0L)));
+        List<MemberId> ready = leadership.successors(0);
+        Comparator<MemberId> order = Comparator.comparing((MemberId peer) -> !ready.contains(peer)).thenComparing(leadership::isAvoided);
+        Optional<MemberId> chosen = leadership.candidates(0).stream()
+                .min(services.health().isStopping() ? order.thenComparing(bestFirst(shard, leadership)) : order)
+                .filter(peer -> prepares(shard, leadership, peer));
+        chosen.ifPresent(peer -> passing.put(shard, new Passing(peer.node(), services.nowMs())));
+        return chosen;
     }
 
-    /** Names one move a second at most, so that each is announced before the next is weighed. */
+    /** Unless this node is avoided, it names one move a second at most, so that each is announced before the next is weighed. */
     Optional<MemberId> betterLeader(ShardId shard, Leadership leadership) {
         long nowMs = services.nowMs();
-        if (nowMs < nextLookMs || nowMs < nextLookMsByShard.getOrDefault(shard, nowMs)) {
+        boolean avoided = services.health().isAvoided();
+        if (avoided ? isPassing(shard) : nowMs < Math.max(nextLookMs, nextLookMsByShard.getOrDefault(shard, nowMs))) {
             return Optional.empty();
         }
         nextLookMsByShard.put(
                 shard, nowMs + MOVE_GAP_MS + services.machine().random().nextLong(MOVE_GAP_MS));
         Map<Integer, Long> leads = leads(shard.kind());
         long own = leads.getOrDefault(services.self(), 0L);
-        List<Integer> founders = services.placement().nodes(shard);
+        List<MemberId> ready = leadership.successors(0);
         moves.values().removeIf(made -> nowMs - made.atMs() > 4 * made.waitMs());
-        Optional<MemberId> better = leadership.successors(MIN_FIT_MS).stream()
+        Optional<MemberId> better = leadership.candidates(avoided ? 0 : MIN_FIT_MS).stream()
                 .filter(peer -> {
                     Made last = moves.get(new Move(shard, peer.node()));
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
-                .filter(peer -> !leadership.readsSlowly(peer))
-                .filter(peer -> services.reads().isSlow()
-                        || own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
-                .min(Comparator.comparing((MemberId peer) -> leads.getOrDefault(peer.node(), 0L))
-                        .thenComparing(peer -> founders.indexOf(peer.node()) != 0));
-        if (better.isPresent()) {
+                .filter(peer -> !leadership.isAvoided(peer))
+                .filter(peer -> avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? 1 : 2))
+                .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer)).thenComparing(bestFirst(shard, leadership)))
+                .filter(peer -> prepares(shard, leadership, peer));
+        better.ifPresent(peer -> {
             nextLookMs = nowMs + MOVE_GAP_MS;
+            passing.put(shard, new Passing(peer.node(), nowMs));
             moves.merge(
-                    new Move(shard, better.get().node()),
+                    new Move(shard, peer.node()),
                     new Made(nowMs, FIRST_REPEAT_MS),
                     (last, _) -> new Made(nowMs, Math.min(MAX_REPEAT_MS, 2 * last.waitMs())));
-        }
+        });
         return better;
     }
 
+    /** Says whether that follower could take over now, and otherwise has it warm. */
+    private boolean prepares(ShardId shard, Leadership leadership, MemberId peer) {
+        boolean ready = leadership.successors(0).contains(peer);
+        if (!ready) {
+            Compute.ask(services.shards(), shard, peer.node());
+        }
+        return ready;
+    }
+
+    private Comparator<MemberId> bestFirst(ShardId shard, Leadership leadership) {
+        List<MemberId> settled = leadership.candidates(MIN_FIT_MS);
+        Map<Integer, Long> leads = leads(shard.kind());
+        return Comparator.comparing((MemberId peer) -> !settled.contains(peer))
+                .thenComparing(peer -> leads.getOrDefault(peer.node(), 0L))
+                .thenComparing(peer -> !isHome(shard, peer));
+    }
+
+    private boolean isHome(ShardId shard, MemberId peer) {
+        return services.placement().nodes(shard).indexOf(peer.node()) == 0;
+    }
+
+    private boolean isPassing(ShardId shard) {
+        Passing last = passing.get(shard);
+        return last != null && services.nowMs() - last.atMs() < MOVE_GAP_MS;
+    }
+
+    /** A lead that this node has just passed on counts for its successor, which may not have said so yet. */
     private Map<Integer, Long> leads(ShardId.Kind kind) {
         Map<Integer, Long> leads = new HashMap<>();
         for (Peers.NodeView node : services.peers().nodes()) {
             long count = node.replicas().stream()
-                    .filter(replica -> replica.leading() && replica.shard().kind() == kind)
+                    .filter(replica -> replica.leading() && replica.shard().kind() == kind && !isPassing(replica.shard()))
                     .count();
             leads.put(node.member().id(), count);
         }
+        passing.forEach((shard, last) -> {
+            if (shard.kind() == kind && isPassing(shard)) {
+                leads.merge(last.node(), 1L, Long::sum);
+            }
+        });
         return leads;
     }
 }

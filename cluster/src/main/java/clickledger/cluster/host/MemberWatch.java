@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.health.Vitals;
+import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Fitness;
@@ -26,22 +28,15 @@ final class MemberWatch {
     private static final long SECOND_MS = 1000;
     private static final long LEADER_SILENCE_MS = 3000;
 
-    /** A disk on which a read or a write of the log has waited this long has stalled. */
-    private static final long STALL_MS = 500;
-
     /** A transfer waits for the last commit, which may need a follower that lacks entries from the stalled disk. */
     private static final long STEP_DOWN_MS = 1500;
 
     /** A large entry gets the time that it would take at 10 Mbit/s. */
     private static final long THIN_LINK_BYTES_PER_MS = 1250;
 
-    /** How much longer than a disk one task of a replica may take, since it may have to wait for a core. */
-    private static final long TASK_ALLOWANCE_MS = 1000;
-
     /** No copy of files keeps a disk or a replica from all else for so long. */
     private static final long HUNG_MS = 10_000;
 
-    private static final long UNFIT_AFTER_STALL_MS = 10_000;
     private static final long MAX_FIT_BACKLOG_BYTES = 16 << 20;
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
@@ -59,15 +54,12 @@ final class MemberWatch {
     private final ReplicaKeeper keeper;
     private final Leadership leadership;
     private final LeaderSpread spread;
+    private final NodeHealth health;
     private CompletableFuture<?> application = Steps.done();
 
     /** A leader's word that this member votes, with what was committed by then. */
     private @Nullable Admission admission;
 
-    private final StallTimer tasks = new StallTimer(RaftHost.CHECK_MS);
-    private final HungWork hungWork;
-    private String stall = "";
-    private long stalledMs;
     private long nextTrimMs;
     private long dropRetiredAtMs = Long.MIN_VALUE;
     private boolean hasServed;
@@ -81,16 +73,33 @@ final class MemberWatch {
         this.spread = spread;
         leadership = member.leadership();
         lineage = new Lineage(services, member);
-        hungWork = new HungWork(keeper.shard, services.incidents());
+        health = services.health();
         membership = new Membership(
                 member,
                 services.loop(),
                 services.transport(),
                 node -> services.shards().servingNodes(keeper.shard).contains(node));
-        stalledMs = services.nowMs() - UNFIT_AFTER_STALL_MS;
         nextTrimMs = services.nowMs();
         // On a full disk the log is opened again and again, and its first letters must not claim room.
         member.setFitness(new Fitness(false, services.space().isLow(), false, false), MAX_OPENING_BACKLOG_BYTES);
+    }
+
+    Vitals vitals(@Nullable ReplicaInstance instance) {
+        return new Vitals(
+                keeper.shard,
+                member.disk().unsyncedForMs(),
+                member.log().lastIndex(),
+                member.log().commitIndex(),
+                member.acknowledgedIndex(),
+                instance == null || !instance.isOpen()
+                        ? null
+                        : new Vitals.Work(
+                                instance.isLeading(),
+                                instance.hasCaughtUp(),
+                                instance.appliedIndex(),
+                                instance.loop.tasksEnded(),
+                                instance.loop.tasksBegun(),
+                                instance.files.oldestRead()));
     }
 
     void check(@Nullable ReplicaInstance instance) {
@@ -165,13 +174,13 @@ final class MemberWatch {
     }
 
     private void checkLeading(@Nullable ReplicaInstance instance) {
-        long standingMs = checkStalls(instance);
+        long standingMs = health.standingMs(keeper.shard);
         if (commitsNothing() && leadership.othersAreFit()) {
-            noteStall("its entries do not reach the others");
-            LOG.warn("{} gives up its lead: {}", keeper.shard, stall);
+            health.noteStall(keeper.shard, "its entries do not reach the others");
+            LOG.warn("{} gives up its lead: {}", keeper.shard, health.stall(keeper.shard));
             leadership.stepDown();
         }
-        String flaw = flaw(instance);
+        String flaw = whyUnfit(instance);
         boolean diskLow = services.space().isLow();
         hasServed |= instance != null && instance.hasCaughtUp();
         member.setFitness(
@@ -179,7 +188,7 @@ final class MemberWatch {
                         flaw == null,
                         diskLow,
                         hasServed || standingMs >= HUNG_MS,
-                        services.reads().isSlow()),
+                        health.isAvoided()),
                 instance != null && instance.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
         if (instance != null) {
             instance.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);
@@ -207,41 +216,13 @@ final class MemberWatch {
         return overdueMs >= 0 && overdueMs >= services.raft().awaitedBytes() / THIN_LINK_BYTES_PER_MS;
     }
 
-    /** Gives for how long the disk or the replica has stood still. */
-    private long checkStalls(@Nullable ReplicaInstance instance) {
-        if (instance != null && instance.isOpen()) {
-            tasks.look(instance.loop.tasksEnded(), instance.loop.tasksBegun());
-        } else {
-            tasks.look(0, 0);
-        }
-        long diskMs = Math.max(member.disk().unsyncedForMs(), services.reads().stalledMs());
-        long loopMs = tasks.stalledMs() - TASK_ALLOWANCE_MS;
-        String hung = hungWork.look(instance);
-        if (diskMs >= STALL_MS) {
-            noteStall("its disk has stalled");
-        } else if (loopMs >= STALL_MS) {
-            noteStall("its replica stands still");
-        } else if (hung != null) {
-            // Its log still moves, so a transfer works, and an election might choose it again.
-            noteStall(hung);
-        }
-        return Math.max(diskMs, loopMs);
-    }
-
-    private void noteStall(String what) {
-        stall = what;
-        stalledMs = services.nowMs();
-    }
-
-    /** Why another replica should lead, if there is one without a flaw. */
-    private @Nullable String flaw(@Nullable ReplicaInstance instance) {
-        if (services.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
+    /** What the replica lacks of all that a leader needs. */
+    private @Nullable String whyUnfit(@Nullable ReplicaInstance instance) {
+        String stall = health.stall(keeper.shard);
+        if (stall != null) {
             return stall;
         }
-        if (services.incidents().getsNoEntries()) {
-            return "no entries reach its node, so nor will clicks";
-        }
-        if (spread.isLeaving()) {
+        if (health.isStopping()) {
             return "its node is stopping";
         }
         if (services.space().isLow()) {

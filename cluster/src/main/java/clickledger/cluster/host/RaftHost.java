@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
@@ -48,7 +49,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs this node's replicas under Raft, and finds out which ones it should have. Its own work runs on the node's loop. */
 public final class RaftHost implements ReplicaHost {
-    static final long CHECK_MS = 100;
+    static final long CHECK_MS = NodeHealth.LOOK_MS;
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
     private static final long HAND_OVER_MS = 2000;
@@ -58,7 +59,6 @@ public final class RaftHost implements ReplicaHost {
     private final NodeLoop loop;
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
-    private final Laggards laggards;
     private final ForcedReconfiguration revival;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
 
@@ -76,7 +76,6 @@ public final class RaftHost implements ReplicaHost {
         this.factories = factories;
         loop = services.loop();
         spread = new LeaderSpread(services);
-        laggards = new Laggards(services);
         revival = new ForcedReconfiguration(services, keepers, this::keepLostReplica);
     }
 
@@ -118,7 +117,7 @@ public final class RaftHost implements ReplicaHost {
                         config.spec().initialMap().allShards().size()),
                 identity,
                 space,
-                new ReadProbe(machine),
+                new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS)),
                 new Incidents(),
                 mends,
                 quarantine,
@@ -174,7 +173,7 @@ public final class RaftHost implements ReplicaHost {
                         keepers.values().stream()
                                 .filter(keeper -> !unsettled.contains(keeper.shard))
                                 .flatMap(keeper -> keeper.report().stream())
-                                .map(laggards::correct))
+                                .map(this::corrected))
                 // The node is no less ready for a shard that owns nothing yet.
                 .filter(report -> report.serving() || services.shardMap().has(report.shard()))
                 .toList();
@@ -190,7 +189,7 @@ public final class RaftHost implements ReplicaHost {
         return Steps.done()
                 .thenComposeAsync(
                         _ -> {
-                            spread.leave();
+                            services.health().beginToStop();
                             long endMs = loop.elapsedMs() + HAND_OVER_MS;
                             return Steps.repeat(
                                     () -> loop.elapsedMs() < endMs && members().anyMatch(RaftHost::canHandOver), () -> {
@@ -247,15 +246,21 @@ public final class RaftHost implements ReplicaHost {
             diskJudged.complete(Done.DONE);
         }));
 
-        every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
-        every(CHECK_MS, services.reads()::check);
-        afterEach(500, services.reads()::read);
-        every(Laggards.CHECK_MS, () -> laggards.check(instances()));
+        every(CHECK_MS, this::check);
         every(1000, this::findLostReplicas);
         every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(2000, () -> revival.check(knowsItsReplicas && mayVoteIn.isEmpty()));
         every(200, () -> services.incidents().setColdDiskHangs(ColdCalls.isHanging()));
+    }
+
+    private void check() {
+        services.health().look(keepers.values().stream().flatMap(keeper -> keeper.vitals().stream()).toList());
+        keepers.values().forEach(ReplicaKeeper::check);
+    }
+
+    private ReplicaReport corrected(ReplicaReport report) {
+        return !report.leading() && services.health().isOutOfService(report.shard()) ? report.notServing() : report;
     }
 
     public HostReport hostReport() {
@@ -336,7 +341,7 @@ public final class RaftHost implements ReplicaHost {
 
     private static boolean canHandOver(RaftMember member) {
         return member.leadership().isTransferring()
-                || !member.leadership().successors(0).isEmpty();
+                || !member.leadership().candidates(0).isEmpty();
     }
 
     private void every(long intervalMs, Runnable chore) {

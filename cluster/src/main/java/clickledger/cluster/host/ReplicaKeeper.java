@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.health.Vitals;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.cluster.aside.Quarantine;
@@ -155,6 +156,10 @@ final class ReplicaKeeper implements FileSource.Holder {
         return Optional.ofNullable(haltReason).map(reason -> new HostReport.Halt(shard, reason));
     }
 
+    Optional<Vitals> vitals() {
+        return Optional.ofNullable(watch).map(current -> current.vitals(instance));
+    }
+
     void check() {
         MemberWatch current = watch;
         if (current != null && !life.isCancelled()) {
@@ -270,7 +275,6 @@ final class ReplicaKeeper implements FileSource.Holder {
             return Steps.done();
         }
         instance = null;
-        services.incidents().instanceEnded(shard);
         return ended.close();
     }
 

@@ -26,6 +26,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final InstantSource wallClock;
     private final RandomGenerator random = new SecureRandom();
     private final Workers workers = Workers.create();
+    private final OwnLoad load = new OwnLoad();
     private final EventLoopGroup peerThreads;
     private final NodeLoop loop;
 
@@ -65,6 +66,11 @@ public final class LocalMachine implements Machine, AutoCloseable {
     public ReplicaLoop newReplicaLoop(
             String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
         return new ThreadLoop(name, workers, onFailure, onDamage);
+    }
+
+    @Override
+    public boolean wasOverworked() {
+        return load.wasFull();
     }
 
     @Override

@@ -34,6 +34,11 @@ public interface Machine {
      */
     ReplicaLoop newReplicaLoop(String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage);
 
+    /** Whether the node's own work has filled its loop or its cores since the last call. Ask on the loop. */
+    default boolean wasOverworked() {
+        return false;
+    }
+
     InstantSource wallClock();
 
     /** Whether any list of blank disks may found the cluster, as on a simulated machine, which has no operator. */

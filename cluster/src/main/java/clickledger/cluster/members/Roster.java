@@ -170,6 +170,10 @@ public record Roster(
         return seats.stream().filter(seat -> seat.member().id() == node).findFirst();
     }
 
+    boolean drains(int node) {
+        return find(node).filter(seat -> seat.duty() != Duty.ACTIVE).isPresent();
+    }
+
     public Seat seat(int node) {
         return find(node).orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "there is no node " + node));
     }

@@ -66,6 +66,7 @@ public final class RosterCopy {
             throw new ConfigException(Directory.whyTooOld(roster.formatVersion()));
         }
         directory.allowFormat(roster.formatVersion());
+        directory.setDrained(roster.drains(config.nodeId()));
         self = config.nodeId();
         generation = config.generation();
         saved(roster);
@@ -192,6 +193,7 @@ public final class RosterCopy {
         directory.update(offered.members(), offered.lastId());
         directory.update(offered.shardMap(spec));
         directory.allowFormat(offered.formatVersion());
+        directory.setDrained(offered.drains(self));
         save();
     }
 

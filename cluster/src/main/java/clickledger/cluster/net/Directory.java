@@ -29,6 +29,7 @@ public final class Directory {
     private volatile int formatVersion = FormatVersion.OLDEST_WRITTEN;
     private final AtomicReference<Optional<ShardMap>> shardMap = new AtomicReference<>(Optional.empty());
     private volatile Listing listing = new Listing(List.of(), 0);
+    private volatile boolean drained;
 
     private record Listing(List<Member> members, int lastId) {
         Optional<Member> find(int node) {
@@ -75,6 +76,15 @@ public final class Directory {
     /** Takes what a shard's leader tells, which the roster will have soon. */
     public void hearOf(List<Birth> births) {
         shardMap.updateAndGet(known -> known.map(map -> map.with(births)));
+    }
+
+    /** Whether the roster has this node as drained or leaving. */
+    public boolean isDrained() {
+        return drained;
+    }
+
+    public void setDrained(boolean now) {
+        drained = now;
     }
 
     /** The newest format version that this node may write. */

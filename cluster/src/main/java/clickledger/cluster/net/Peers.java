@@ -1,5 +1,7 @@
 package clickledger.cluster.net;
 
+import java.util.Objects;
+import clickledger.core.io.Since;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -54,6 +56,7 @@ public final class Peers {
     private volatile Map<ShardId, Integer> leaders = Map.of();
     private volatile Map<ShardId, Long> leaderTerms = Map.of();
     private volatile Set<ShardId> cutOffFrom = Set.of();
+    private volatile AvoidedNodes.@Nullable Why wish;
     private volatile boolean closed;
     private long sequence;
 
@@ -65,11 +68,15 @@ public final class Peers {
     }
 
     /** A node as last heard. One that is down has no replicas. */
-    public record NodeView(Member member, State state, List<ReplicaReport> replicas) {}
+    public record NodeView(Member member, State state, List<ReplicaReport> replicas, AvoidedNodes.@Nullable Why avoided) {
+        public NodeView(Member member, State state, List<ReplicaReport> replicas) {
+            this(member, state, replicas, null);
+        }
+    }
 
     /** Sent to each peer, which answers with its own. */
     @Format("net.heartbeat")
-    record Heartbeat(long bootId, long sequence, ClockReading clock, boolean started, List<ReplicaReport> replicas)
+    record Heartbeat(long bootId, long sequence, ClockReading clock, boolean started, List<ReplicaReport> replicas, @Since(3) AvoidedNodes.@Nullable Why avoid)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -139,6 +146,24 @@ public final class Peers {
         return avoided;
     }
 
+    /** Tells the others why they should avoid this node, or with null that they need not. */
+    public void wishToBeAvoided(AvoidedNodes.@Nullable Why why) {
+        if (!Objects.equals(why, wish)) {
+            wish = why;
+            announce();
+        }
+    }
+
+    public Map<Integer, AvoidedNodes.Why> othersWishesToBeAvoided() {
+        Map<Integer, AvoidedNodes.Why> wishes = new HashMap<>();
+        latest.forEach((node, heartbeat) -> {
+            if (heartbeat.avoid() != null && node != self() && isUp(node) && directory.find(node).isPresent()) {
+                wishes.put(node, heartbeat.avoid());
+            }
+        });
+        return wishes;
+    }
+
     /** The node that claims to lead the shard in the highest term, among those that answer. */
     public OptionalInt leader(ShardId shard) {
         Integer node = leaders.get(shard);
@@ -195,7 +220,7 @@ public final class Peers {
             return new NodeView(member, State.DOWN, List.of());
         }
         boolean ready = heartbeat.started() && heartbeat.replicas().stream().allMatch(ReplicaReport::serving);
-        return new NodeView(member, ready ? State.READY : State.CATCHING_UP, heartbeat.replicas());
+        return new NodeView(member, ready ? State.READY : State.CATCHING_UP, heartbeat.replicas(), avoided.why(member.id()).orElse(null));
     }
 
     private void beatForever() {
@@ -254,7 +279,7 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         ReplicaHost own = host;
         List<ReplicaReport> reports = own == null ? List.of() : own.reports();
-        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports);
+        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports, wish);
     }
 
     private void note(int node, Heartbeat heartbeat) {

@@ -132,6 +132,11 @@ public final class Router implements Shards {
         return peers.directory().shardMap();
     }
 
+    @Override
+    public boolean isAvoided(int node) {
+        return peers.avoided().contains(node);
+    }
+
     private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {
         ReplicaHost replicas = host;
         return replicas == null

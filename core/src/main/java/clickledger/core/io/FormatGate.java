@@ -22,6 +22,8 @@ public enum FormatGate {
     FOUNDING_BY_COMMAND(3),
     /** A click shard may hand part of its keys over to a new one. */
     HAND_OVER(3),
+    /** Nodes probe each other, and say when they are to be avoided. A node may be drained with no spare one. */
+    AVOIDED_NODES(3),
 
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */

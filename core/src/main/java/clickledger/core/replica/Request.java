@@ -11,7 +11,9 @@ public interface Request<R> {
     enum Lane {
         URGENT,
         DATA,
-        BULK
+        BULK,
+        /** For timing round trips, and nothing else. */
+        PROBE
     }
 
     default Lane lane() {

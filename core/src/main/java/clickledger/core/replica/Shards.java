@@ -1,6 +1,11 @@
 package clickledger.core.replica;
 
 import clickledger.core.model.ShardMap;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,5 +42,19 @@ public interface Shards {
     /** The map as this node has heard it, if it hears of any. Only a hint too: the shards' own logs decide who owns a key. */
     default Optional<ShardMap> heardMap() {
         return Optional.empty();
+    }
+
+    /** Whether the node is slow, draining or stopping, and so should get no work that another can do. Only a hint too. */
+    default boolean isAvoided(int node) {
+        return false;
+    }
+
+    /** The serving nodes in the order in which to try them. Different turns begin at different nodes, and avoided ones come last. */
+    default List<Integer> servingNodesInTurn(ShardId shard, int turn) {
+        List<Integer> nodes = new ArrayList<>(servingNodes(shard));
+        Collections.sort(nodes);
+        Collections.rotate(nodes, -turn);
+        Map<Boolean, List<Integer>> avoided = nodes.stream().collect(Collectors.partitioningBy(this::isAvoided));
+        return Stream.of(false, true).flatMap(last -> avoided.getOrDefault(last, List.of()).stream()).toList();
     }
 }

@@ -44,7 +44,6 @@ final class Recounter {
         this.period = period;
         this.toAvoid = toAvoid;
         // Neighbouring shards start on different nodes, to spread the work.
-        this.turn = shard.index();
     }
 
     ShardId shard() {
@@ -110,9 +109,8 @@ final class Recounter {
     }
 
     <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
-        List<Integer> candidates = context.shards().servingNodes(shard).stream()
+        List<Integer> candidates = context.shards().servingNodesInTurn(shard, shard.index()).stream()
                 .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
-                .sorted()
                 .toList();
         if (candidates.isEmpty()) {
             return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no replica serves"));

@@ -31,12 +31,11 @@ final class ArchiveDownload {
 
     /** A copy's number means the same replica on every node, since a client's tries may go to any. */
     CompletableFuture<byte[]> first(int copy) {
-        List<Integer> nodes = new ArrayList<>(shards.servingNodes(shard));
+        List<Integer> nodes = new ArrayList<>(shards.servingNodesInTurn(shard, name.hashCode()));
         if (nodes.isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + shard + " serves");
         }
-        Collections.sort(nodes);
-        Collections.rotate(nodes, -(Math.floorMod(name.hashCode(), nodes.size()) + copy));
+        Collections.rotate(nodes, -copy);
         return first(nodes, null);
     }
 

@@ -25,13 +25,11 @@ final class FindingSources {
     }
 
     CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
-        List<Integer> nodes = new ArrayList<>(shards.servingNodes(read.shard()));
+        // Sealing tries them in this order too, so the first that can answer most likely has the list.
+        List<Integer> nodes = shards.servingNodesInTurn(read.shard(), read.shard().index());
         if (nodes.isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + read.shard() + " serves");
         }
-        // Sealing tries them in this order too, so the first that can answer most likely has the list.
-        Collections.sort(nodes);
-        Collections.rotate(nodes, -read.shard().index());
         nodes.sort(Comparator.comparing(failed::contains));
         return read(read, nodes);
     }

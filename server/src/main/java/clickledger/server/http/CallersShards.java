@@ -36,6 +36,11 @@ record CallersShards(Shards shards, Call call) implements Shards {
         return shards.heardMap();
     }
 
+    @Override
+    public boolean isAvoided(int node) {
+        return shards.isAvoided(node);
+    }
+
     /** The control shard answers from memory. */
     private <R> Request<R> inTurn(ShardId shard, Request<R> request) {
         return shard.equals(ShardId.CONTROL)

@@ -1,5 +1,7 @@
 package clickledger.simulation.world;
 
+import java.util.HashMap;
+import java.util.Map;
 import clickledger.cluster.host.NumberList;
 import clickledger.cluster.net.Frame;
 import clickledger.core.replica.Refusal;
@@ -18,6 +20,9 @@ public final class Network {
 
     private record Link(int from, int to) {}
 
+    private record Impairment(int delayMs, double lossShare) {}
+
+    private static final int RESEND_MS = 200;
     private static final int USUAL_DELAY_MS = 4;
     private static final int LONGEST_DELAY_MS = 4000;
 
@@ -27,6 +32,7 @@ public final class Network {
     private final Scheduler scheduler;
     private final Set<Link> cut = new HashSet<>();
     private final Set<Link> withoutData = new HashSet<>();
+    private final Map<Integer, Impairment> impairments = new HashMap<>();
     private double trouble;
     private int distanceMs;
     private long heldUntilMs;
@@ -45,6 +51,12 @@ public final class Network {
     /** From now on every message takes so much longer. */
     public void lengthen(int byMs) {
         distanceMs += byMs;
+    }
+
+    /** All that the node sends takes so much longer, and that share of it waits for TCP to send it again. */
+    public void impair(int node, int delayMs, double lossShare) {
+        scheduler.trace(() -> "node " + node + " sends with a delay of " + delayMs + " ms and a loss of " + lossShare);
+        impairments.put(node, new Impairment(delayMs, lossShare));
     }
 
     public void cut(int from, int to) {
@@ -165,6 +177,10 @@ public final class Network {
             scheduler.after(0, arrival);
         } else if (passes(from, to) && !scheduler.chance(trouble)) {
             int delayMs = 1 + scheduler.random().nextInt(scheduler.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
+            Impairment impaired = impairments.get(from);
+            if (impaired != null) {
+                delayMs += impaired.delayMs() + (scheduler.chance(impaired.lossShare()) ? RESEND_MS : 0);
+            }
             scheduler.after(distanceMs + delayMs, arrival);
         }
     }

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
@@ -378,6 +379,11 @@ public final class Node {
     /** The shards whose leaders it can't reach, though it hears that they go on. */
     public Set<ShardId> cutOffFrom() {
         return program.cutOffFrom();
+    }
+
+    /** Whom it avoids. Its program must have started. */
+    public AvoidedNodes avoided() {
+        return program.avoided();
     }
 
     /** No work on its disks ends within this time. */

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
@@ -189,6 +190,10 @@ final class Program implements Machine {
 
     boolean clockLags() {
         return replication.peers().clock().lagMs() > 0;
+    }
+
+    AvoidedNodes avoided() {
+        return replication.peers().avoided();
     }
 
     Set<ShardId> cutOffFrom() {

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.core.model.BillingCalendar;
@@ -69,13 +70,14 @@ public final class ClusterRoutes {
     /** The oldest period that is not sealed. */
     record NextSeal(LocalDate period, PeriodStatus.State state, Instant cut, List<String> waitingFor) {}
 
-    record Node(int id, Peers.State state, String url, String zone) {
+    record Node(int id, Peers.State state, String url, String zone, AvoidedNodes.@Nullable Why avoided) {
         static Node of(NodeView view) {
             return new Node(
                     view.member().id(),
                     view.state(),
                     view.member().url(),
-                    view.member().zone());
+                    view.member().zone(),
+ view.avoided());
         }
     }
 

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
@@ -51,6 +52,7 @@ public record Health(
             Peers.State state,
             String url,
             String zone,
+            AvoidedNodes.@Nullable Why avoided,
             @Nullable Long diskFreeBytes,
             @Nullable Boolean diskLow,
             @Nullable Boolean clockAgrees,
@@ -65,6 +67,7 @@ public record Health(
                     view.state(),
                     view.member().url(),
                     view.member().zone(),
+ view.avoided(),
                     host == null ? null : host.diskFreeBytes(),
                     host == null ? null : host.diskLow(),
                     host == null ? null : host.clockAgrees(),

@@ -30,6 +30,9 @@ final class Ready {
         if (own == null) {
             return Optional.of("this node is catching up");
         }
+        if (own.avoided() != null) {
+            return Optional.of("this node is avoided, because " + own.avoided().detail());
+        }
         List<ShardId> leaderless = own.replicas().stream()
                 .map(ReplicaReport::shard)
                 .filter(shard -> ShardView.of(shard, nodes).leader() == null)

@@ -1,5 +1,7 @@
 package clickledger.server.admin.metrics;
 
+import java.util.Locale;
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
@@ -87,6 +89,13 @@ final class ClusterMetrics {
         samples.gauge("node_up", "Whether the node answers this one.", peer, flag(view.state() != Peers.State.DOWN));
         samples.gauge(
                 "node_ready", "Whether all the node's replicas serve.", peer, flag(view.state() == Peers.State.READY));
+        for (AvoidedNodes.Kind kind : AvoidedNodes.Kind.values()) {
+            samples.gauge(
+                    "node_avoided",
+                    "Whether leads and clients avoid the node, because it is slow, draining or stopping.",
+                    peer.add("kind", kind.name().toLowerCase(Locale.ROOT)),
+                    flag(view.avoided() != null && view.avoided().kind() == kind));
+        }
     }
 
     private void host(HostReport host) {
