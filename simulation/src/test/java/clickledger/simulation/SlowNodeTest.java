@@ -1,5 +1,7 @@
 package clickledger.simulation;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.net.AvoidedNodes;
@@ -107,6 +109,20 @@ class SlowNodeTest {
         world.node(3).start();
         scheduler.runFor(3000);
         assertThat(allAvoid(List.of(slow))).isTrue();
+    }
+
+    @Test
+    void aDrainedNodeWithNoSpareOneGoesOnVotingAndLeadsOnlyForWantOfAnother() {
+        found(3);
+        Node drained = leader();
+        new Inspector(world).ask(ShardId.CONTROL, new RosterChange.Assign(drained.id(), Roster.Duty.DRAINED));
+        scheduler.runFor(5000);
+        assertThat(scheduler.runUntil(() -> leadsAny(drained) || !allAvoid(List.of(drained)), 30_000)).isFalse();
+
+        leader().kill();
+        new Inspector(world).ask(SHARD, new NumberList.Add(1, 0));
+        scheduler.runFor(5000);
+        assertThat(leadsAny(drained)).isFalse();
     }
 
     @Test

@@ -40,7 +40,8 @@ class MembershipTest {
             assertThat(replicasOn(nodes("add"), 5))
                     .as("five nodes get five replicas")
                     .isEqualTo(7);
-            assertThat(run("drain", "5").err()).contains("5 replicas need as many active nodes");
+            assertThat(replicasOn(nodes("drain", "5"), 5)).as("no node is spare").isEqualTo(7);
+            nodes("resume", "5");
             assertThat(replicasOn(nodes("replicas", "3"), 5)).isBetween(4L, 5L);
             assertThat(Command.run(directory, "status").out())
                     .contains("any 1 of 5 nodes", "clickledger nodes replicas 5");

@@ -224,19 +224,14 @@ public sealed interface RosterChange extends Request<Roster> {
         if (seats.stream().map(seat -> seat.member().peerAddress()).distinct().count() < seats.size()) {
             throw new Refusal(Refusal.Code.CONFLICT, "another node has that address");
         }
-        List<Member> active = Roster.active(seats);
-        if (active.size() < replicas) {
-            throw new Refusal(
-                    Refusal.Code.CONFLICT,
-                    replicas + " replicas need as many active nodes, but there would be " + active.size());
-        }
+        List<Member> holders = Holders.after(roster, seats, replicas);
         int lastId = Math.max(roster.lastId(), seats.getLast().member().id());
         return new Roster(
                 roster.version() + 1,
                 replicas,
                 lastId,
                 seats,
-                Rebalancing.plan(roster.targets(), active, replicas, roster.resumedBy(seats)),
+                Rebalancing.plan(roster.targets(), holders, replicas, roster.resumedBy(seats)),
                 roster.formatVersion(),
                 sizing,
                 roster.growth());

@@ -58,7 +58,8 @@ class SizingTest {
         found("abcd", false);
         add("e");
         assertThat(roster.replicas()).isEqualTo(5);
-        assertThatThrownBy(() -> make(new RosterChange.Assign(1, Duty.DRAINED))).hasMessageContaining("5 replicas");
+        make(new RosterChange.Assign(1, Duty.DRAINED));
+        assertThat(roster.replicas()).isEqualTo(5);
         assertThat(roster.fewestNodes()).isEqualTo(3);
 
         make(new RosterChange.Assign(1, Duty.LEAVING));

@@ -26,7 +26,7 @@ final class FindingSources {
 
     CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
         // Sealing tries them in this order too, so the first that can answer most likely has the list.
-        List<Integer> nodes = shards.servingNodesInTurn(read.shard(), read.shard().index());
+        List<Integer> nodes = new ArrayList<>(shards.servingNodesInTurn(read.shard(), read.shard().index()));
         if (nodes.isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + read.shard() + " serves");
         }

@@ -55,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange receiving;
 
     private boolean takesRequests = true;
+    private boolean leaving;
     private boolean inputEnded;
     private boolean streaming;
     private boolean advanceScheduled;
@@ -120,7 +121,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event == Farewell.Step.ANSWER_THE_LAST) {
+            leaving = true;
+        } else if (event == Farewell.Step.CLOSE_IF_IDLE) {
+            if (isQuiet() && requestStartMs == NEVER && Elapsed.nowMs() - activeAtMs >= Farewell.QUIET_MS) {
+                var _ = channel.close();
+            }
+        } else if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
             started.stream()
                     .filter(exchange -> exchange.stage == Stage.RUNNING)
@@ -225,7 +232,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (next == null || next.stage == Stage.RECEIVING || streaming || !channel.isWritable()) {
             return false;
         }
-        if (!started.isEmpty() && !(next.takesBatches() && started.getLast().takesBatches())) {
+        if (!started.isEmpty() && (leaving || !(next.takesBatches() && started.getLast().takesBatches()))) {
             return false;
         }
         started.add(waiting.remove());
@@ -257,6 +264,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             dispatcher.record(exchange, reply.status());
             streaming = reply.rest() != null;
             unsentAnswers++;
+            exchange.keepAlive &= !(leaving && started.isEmpty());
             ChannelFuture sent = writer.write(exchange, reply);
             if (!exchange.keepAlive) {
                 dropLaterRequests();

@@ -21,6 +21,7 @@ final class ConnectionTable {
     private static final int SEARCHED_FOR_IDLE = 64;
 
     private final int limit;
+    private volatile boolean used;
 
     // Guarded by this. Each token's seats are in order of age.
     private final Map<String, SequencedSet<Seat>> byToken = new HashMap<>();
@@ -40,6 +41,9 @@ final class ConnectionTable {
         /** A connection belongs to the first token that it shows. */
         void beginRequest(@Nullable Caller caller) {
             busy = true;
+            if (caller != null && !used) {
+                used = true;
+            }
             if (caller != null && token.equals(Caller.NOBODY)) {
                 move(this, caller.name());
             }
@@ -52,6 +56,13 @@ final class ConnectionTable {
 
     ConnectionTable(int limit) {
         this.limit = limit;
+    }
+
+    /** Whether a request with a token has come since the last call. */
+    boolean wasUsed() {
+        boolean was = used;
+        used = false;
+        return was;
     }
 
     synchronized int size() {

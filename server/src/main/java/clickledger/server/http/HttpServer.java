@@ -105,6 +105,11 @@ public final class HttpServer implements AutoCloseable {
         dispatcher.refuseAll(why);
     }
 
+    /** Returns within about 8 s, once the clients have left or have been answered and told to. Then close it. */
+    public void drain() throws InterruptedException {
+        Farewell.bid(listener, table, connections);
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }

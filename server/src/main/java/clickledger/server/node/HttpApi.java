@@ -86,6 +86,11 @@ public final class HttpApi implements AutoCloseable {
         server.refuseAll(why);
     }
 
+    /** See {@link HttpServer#drain}. */
+    public void drain() throws InterruptedException {
+        server.drain();
+    }
+
     public InetSocketAddress address() {
         return server.address();
     }

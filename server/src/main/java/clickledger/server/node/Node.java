@@ -68,7 +68,7 @@ public final class Node implements AutoCloseable {
         return node;
     }
 
-    /** Hands over leadership first, so that a planned stop costs no election timeout. */
+    /** It first says that it is not ready, passes its leads on, and answers the requests that it has. */
     @Override
     public synchronized void close() {
         while (!started.isEmpty()) {
@@ -143,6 +143,7 @@ public final class Node implements AutoCloseable {
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
                 new ConsoleRoutes().routes()));
         Futures.orLog(directory.shutOut().thenAccept(api::refuseAll));
+        started.push(api::drain);
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
                 "node {} of cluster {} has started, on release {}",
