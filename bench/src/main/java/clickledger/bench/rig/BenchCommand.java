@@ -117,9 +117,11 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         if (dayEnd.after != null && manualClock() != null) {
             throw new IllegalArgumentException("--seal-after needs the real clock");
         }
+        fault.validate(nodes, scratchOptions.keep);
         dayEnd.arrange(creation.settings);
         LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
         try (ScratchCluster scratch = new ScratchCluster(scratchOptions, shape, launch())) {
+            fault.prepare(scratch);
             LocalCluster cluster = scratch.start();
             output.progress("started %d nodes in %s", nodes, cluster.directory());
             if (scratchOptions.keep) {
@@ -176,9 +178,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         if (generatorCores != null) {
             Processes.pinThisProcess(generatorCores);
         }
-        CompletableFuture<Boolean> measuring = new CompletableFuture<>();
-        CompletableFuture<@Nullable Double> recoverySeconds = measuring.thenCompose(_ -> faults.get());
-        BenchWatch watch = new BenchWatch(servers, maxDiskBytes(), () -> measuring.complete(true), output);
+        CompletableFuture<Boolean> faultIsDue = new CompletableFuture<>();
+        CompletableFuture<@Nullable Double> recoverySeconds = faultIsDue.thenCompose(_ -> faults.get());
+        BenchWatch watch = new BenchWatch(servers, maxDiskBytes(), progress -> { if (fault.isDue(progress, load.warmUp)) { faultIsDue.complete(true); } }, output);
         ShardWatch shards = new ShardWatch();
         LoadReport report;
         try (ClickLedgerClient client =
@@ -228,7 +230,7 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
                     result.stoppedForDisk() ? "; the load ended early at --max-disk" : "");
         }
         if (result.recoverySeconds() != null) {
-            output.line("recovery       %s %.1f s after its return", fault.recovered(), result.recoverySeconds());
+            output.line("recovery       %s", fault.recovered(result.recoverySeconds()));
         }
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.bench.rig;
 
+import java.util.function.Consumer;
 import clickledger.bench.run.Progress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
@@ -15,7 +16,7 @@ final class BenchWatch implements Progress.Listener {
 
     private final Servers servers;
     private final long maxDiskBytes;
-    private final Runnable onMeasuring;
+    private final Consumer<Progress> onProgress;
     private final ProgressPrinter printer;
     private Sample first;
     private Sample printed;
@@ -38,11 +39,10 @@ final class BenchWatch implements Progress.Listener {
             long peakMemoryBytes,
             boolean stoppedForDisk) {}
 
-    /** {@code onMeasuring} runs once, when the warm-up is over. */
-    BenchWatch(Servers servers, long maxDiskBytes, Runnable onMeasuring, Output output) {
+    BenchWatch(Servers servers, long maxDiskBytes, Consumer<Progress> onProgress, Output output) {
         this.servers = servers;
         this.maxDiskBytes = maxDiskBytes;
-        this.onMeasuring = onMeasuring;
+        this.onProgress = onProgress;
         this.printer = new ProgressPrinter(output, Duration.ofSeconds(5), this::remark);
         first = sample(servers, 0);
         printed = first;
@@ -58,10 +58,10 @@ final class BenchWatch implements Progress.Listener {
         last = sample(servers, progress.confirmed());
         if (progress.phase().equals(Scenario.WARM_UP)) {
             first = last;
-        } else if (!measuring) {
+        } else {
             measuring = true;
-            onMeasuring.run();
         }
+        onProgress.accept(progress);
         peakMemoryBytes = Math.max(peakMemoryBytes, servers.memoryBytes());
         diskBytes = servers.diskBytes();
         return printer.advanced(progress) && diskBytes <= maxDiskBytes;

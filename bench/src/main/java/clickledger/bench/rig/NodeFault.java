@@ -1,5 +1,12 @@
 package clickledger.bench.rig;
 
+import clickledger.core.replica.Futures;
+import clickledger.bench.traffic.Scenario;
+import clickledger.bench.run.Progress;
+import tools.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.List;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
@@ -19,9 +26,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What happens to the nodes during a benchmark: one fails and returns, or all are restarted in turn. */
+/** What happens to the nodes during a benchmark: some fail and return or become slow, or all are restarted in turn. */
 final class NodeFault {
     private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(10);
+    private static final Duration AVOIDANCE_LIMIT = Duration.ofSeconds(20);
+
+    /** How long a slow node may be felt. That time is not measured. */
+    private static final Duration TIME_TO_AVOID = Duration.ofSeconds(5);
 
     enum Kind {
         KILL,
@@ -29,18 +40,36 @@ final class NodeFault {
         /** Killed, and restarted with an empty disk. */
         WIPE,
         /** Each node in turn gets SIGTERM and is started again, the next a while after the cluster is healthy. */
-        ROLL
+        ROLL,
+        // These make a node slow for the rest of the run.
+        DELAY,
+        LOSS,
+        SLOW_DISK,
+        STOP_AND_GO,
+        STARVE;
+
+        boolean slows() {
+            return compareTo(ROLL) > 0;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     @Option(
             names = "--fault",
             paramLabel = "KIND",
-            description = "kill, pause or wipe one node, and bring it back; or roll: restart every node in turn.")
+            description = {
+                "kill, pause or wipe nodes, and bring them back; or roll: restart every node in turn.",
+                "Or slow nodes down, from 5 s before the warm-up ends: delay, loss, slow-disk, stop-and-go or starve."
+            })
     @Nullable
     Kind kind;
 
-    @Option(names = "--fault-node", paramLabel = "ID", description = "Which node (2).")
-    int nodeId = 2;
+    @Option(names = "--fault-node", split = ",", paramLabel = "ID", description = "Which nodes (2).")
+    List<Integer> nodeIds = List.of(2);
 
     @Option(
             names = "--fault-at",
@@ -56,7 +85,38 @@ final class NodeFault {
             description = "How long it stays away; with roll, the pause between nodes (20s).")
     Duration length = Duration.ofSeconds(20);
 
-    /** Gives the seconds from the node's return until it was ready, or null if no fault was asked for. */
+    private @Nullable PacketRelay relay;
+
+    void validate(int nodes, boolean keepsCluster) {
+        if (kind != null && kind != Kind.ROLL && nodeIds.stream().anyMatch(id -> id < 1 || id > nodes)) {
+            throw new IllegalArgumentException("--fault-node must be from 1 to " + nodes);
+        }
+        if (kind != null && kind.slows() && keepsCluster) {
+            throw new IllegalArgumentException("--fault " + kind + " never ends, so it takes no --keep");
+        }
+        if (needsRelay()) {
+            if (nodeIds.size() > 1) {
+                throw new IllegalArgumentException("--fault " + kind + " takes one --fault-node");
+            }
+            PacketRelay.requireUnusedNamespace();
+        }
+    }
+
+    /** Before the nodes start. */
+    void prepare(ScratchCluster scratch) throws IOException {
+        if (needsRelay()) {
+            relay = new PacketRelay(scratch.cluster().node(nodeIds.getFirst()));
+            scratch.launchUnder(nodeIds.getFirst(), relay.entrance());
+        }
+    }
+
+    /** Whether it is time to call {@link #schedule}. */
+    boolean isDue(Progress progress, Duration warmUp) {
+        return !progress.phase().equals(Scenario.WARM_UP)
+                || (kind != null && kind.slows() && progress.offsetMs() >= warmUp.minus(TIME_TO_AVOID).toMillis());
+    }
+
+    /** Gives the seconds until the nodes were ready after their return, or were avoided. Null if neither happened. */
     CompletableFuture<@Nullable Double> schedule(ScratchCluster scratch, LocalCluster cluster, Output output) {
         Kind chosen = kind;
         if (chosen == null) {
@@ -65,24 +125,58 @@ final class NodeFault {
         if (chosen == Kind.ROLL) {
             return CompletableFuture.supplyAsync(() -> roll(scratch, cluster, output), after(at));
         }
-        LocalNode node = cluster.node(nodeId);
-        return CompletableFuture.runAsync(
+        List<LocalNode> nodes = nodeIds.stream().distinct().map(cluster::node).toList();
+        CompletableFuture<?> struck = Futures.each(nodes, node -> CompletableFuture.supplyAsync(
+                () -> {
+                    output.progress("%s node %d", chosen, node.id());
+                    fail(chosen, node);
+                    return node;
+                },
+                after(chosen.slows() ? Duration.ZERO : at)));
+        if (chosen.slows()) {
+            return struck.thenApplyAsync(_ -> secondsUntilAvoided(cluster, output), after(Duration.ZERO));
+        }
+        return struck.thenCompose(_ -> Futures.each(nodes, node -> CompletableFuture.supplyAsync(
                         () -> {
-                            output.progress("%s node %d", chosen.name().toLowerCase(Locale.ROOT), nodeId);
-                            fail(chosen, node);
-                        },
-                        after(at))
-                .thenApplyAsync(
-                        _ -> {
-                            output.progress("bringing node %d back", nodeId);
+                            output.progress("bringing node %d back", node.id());
                             return recover(chosen, node, scratch);
                         },
-                        after(length));
+                        after(length))))
+                .thenApply(Collections::max);
     }
 
-    /** Whose recovery {@link #schedule} times. */
-    String recovered() {
-        return kind == Kind.ROLL ? "the slowest node had caught up" : "node " + nodeId + " was ready";
+    /** What {@link #schedule} has timed. */
+    String recovered(double seconds) {
+        String time = String.format(Locale.ROOT, "%.1f s", seconds);
+        String who = kind == Kind.ROLL || nodeIds.size() > 1 ? "the slowest node" : "node " + nodeIds.getFirst();
+        if (kind != null && kind.slows()) {
+            return who + " was avoided and led nothing after " + time;
+        }
+        return who + (kind == Kind.ROLL ? " had caught up " : " was ready ") + time + " after its return";
+    }
+
+    private boolean needsRelay() {
+        return kind == Kind.DELAY || kind == Kind.LOSS;
+    }
+
+    private @Nullable Double secondsUntilAvoided(LocalCluster cluster, Output output) {
+        long startNs = System.nanoTime();
+        try (ClickLedgerClient client = ClusterOptions.of(cluster.directory()).client().open()) {
+            if (!Polling.until(AVOIDANCE_LIMIT, () -> isAvoided(client.get("/v1/status")))) {
+                output.progress("not avoided within %d s", AVOIDANCE_LIMIT.toSeconds());
+                return null;
+            }
+            double seconds = (System.nanoTime() - startNs) / 1e9;
+            client.get("/v1/status").findValuesAsString("detail").forEach(why -> output.progress("avoided: %s", why));
+            return seconds;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean isAvoided(JsonNode status) {
+        return status.get("nodes").valueStream().allMatch(node -> node.hasNonNull("avoided") || !nodeIds.contains(node.get("id").intValue()))
+                && status.get("shards").valueStream().noneMatch(shard -> nodeIds.contains(shard.path("leader").intValue(0)));
     }
 
     private double roll(ScratchCluster scratch, LocalCluster cluster, Output output) {
@@ -112,11 +206,16 @@ final class NodeFault {
         return slowestSeconds;
     }
 
-    private static void fail(Kind kind, LocalNode node) {
+    private void fail(Kind kind, LocalNode node) {
         switch (kind) {
             case ROLL -> node.stop();
             case PAUSE -> Processes.signal(node.process().orElseThrow(), "STOP");
             case KILL -> node.kill();
+            case DELAY -> Objects.requireNonNull(relay).impair(Duration.ofMillis(50), 0);
+            case LOSS -> Objects.requireNonNull(relay).impair(Duration.ZERO, 0.02);
+            case SLOW_DISK -> Handicaps.delayEachSyncBy50Ms(node.process().orElseThrow());
+            case STOP_AND_GO -> Handicaps.stopFor200MsInEvery300(node.process().orElseThrow());
+            case STARVE -> Handicaps.starve(node.process().orElseThrow());
             case WIPE -> {
                 node.kill();
                 ScratchCluster.delete(node.dataDir());

@@ -70,7 +70,8 @@ final class Processes {
                 Long.toString(ProcessHandle.current().pid()));
     }
 
-    private static String run(String... command) {
+    /** Gives what the command has printed. */
+    static String run(String... command) {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -1,5 +1,10 @@
 package clickledger.bench.rig;
 
+import clickledger.cli.local.LocalNode;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Map;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalPorts;
@@ -18,6 +23,7 @@ final class ScratchCluster implements AutoCloseable {
 
     private final LocalCluster cluster;
     private final Launch launch;
+    private final Map<Integer, Launch> ownLaunches = new ConcurrentHashMap<>();
     private final boolean keep;
     private boolean closed;
     private boolean succeeded;
@@ -58,9 +64,17 @@ final class ScratchCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** From now on that node is started by this command, which must replace itself with the rest. */
+    void launchUnder(int id, List<String> command) {
+        List<String> prefix = Stream.concat(command.stream(), launch.prefix().stream()).toList();
+        ownLaunches.put(id, new Launch(prefix, launch.jvmOptions(), launch.mainClass()));
+    }
+
     /** Starts the nodes that are down, and waits until all serve. */
     LocalCluster start() throws IOException {
-        cluster.start(launch);
+        for (LocalNode node : cluster.nodes()) {
+            node.start(ownLaunches.getOrDefault(node.id(), launch));
+        }
         cluster.awaitReady();
         return cluster;
     }
@@ -69,7 +83,7 @@ final class ScratchCluster implements AutoCloseable {
     synchronized void restart(int id) {
         try {
             if (!closed) {
-                cluster.node(id).start(launch);
+                cluster.node(id).start(ownLaunches.getOrDefault(id, launch));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
