@@ -73,6 +73,7 @@ class ArchiveProtocolTest {
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
     private boolean firstCheckerHangs;
+    private boolean anotherWasAsked;
     private Integer hungChecker;
     private int clicks;
     private final World world = new World(scheduler, spec(), 3, this::open);
@@ -234,9 +235,12 @@ class ArchiveProtocolTest {
     void aCheckThatHangsIsAlsoAskedOfAnotherNode() {
         firstCheckerHangs = true;
         fill(1);
-        scheduler.runFor(3000);
+        assertThat(scheduler.runUntil(() -> hungChecker != null, Inspector.PATIENCE_MS)).isTrue();
+        scheduler.runFor(2500);
+        assertThat(anotherWasAsked).isTrue();
+        // Its background work may take 2 s a step. The first check's timeout has not come by then.
+        scheduler.runFor(5000);
 
-        assertThat(hungChecker).isNotNull();
         assertThat(inspector.ask(SHARD, WHOLE).segments()).hasSize(1);
         assertThat(checkers).hasSize(1).doesNotContainAnyElementsOf(writers);
     }
@@ -490,6 +494,7 @@ class ArchiveProtocolTest {
                 if (hungChecker == context.node()) {
                     return new CompletableFuture<>();
                 }
+                anotherWasAsked = true;
             }
             return handle.apply(request);
         });

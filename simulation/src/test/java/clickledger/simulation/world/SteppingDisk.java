@@ -67,7 +67,7 @@ final class SteppingDisk {
                             () -> "node " + program.node().id() + " sets aside " + arguments[0]);
         }
         Object result = call.get();
-        if (method.equals("replace") || method.equals("delete")) {
+        if (method.equals("replace") || method.equals("delete") || method.equals("rename")) {
             changed(method, (String) arguments[0]);
         }
         return result instanceof Disk.Store store ? stepping(store, shardOf((String) arguments[0])) : result;
