@@ -235,7 +235,8 @@ class ArchiveProtocolTest {
     void aCheckThatHangsIsAlsoAskedOfAnotherNode() {
         firstCheckerHangs = true;
         fill(1);
-        assertThat(scheduler.runUntil(() -> hungChecker != null, Inspector.PATIENCE_MS)).isTrue();
+        assertThat(scheduler.runUntil(() -> hungChecker != null, Inspector.PATIENCE_MS))
+                .isTrue();
         scheduler.runFor(2500);
         assertThat(anotherWasAsked).isTrue();
         // Its background work may take 2 s a step. The first check's timeout has not come by then.

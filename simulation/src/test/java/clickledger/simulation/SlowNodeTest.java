@@ -1,15 +1,15 @@
 package clickledger.simulation;
 
-import clickledger.cluster.members.Roster;
-import clickledger.cluster.members.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.host.NumberList;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.cluster.host.NumberList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +53,8 @@ class SlowNodeTest {
             assertThat(why.kind()).isEqualTo(AvoidedNodes.Kind.SLOW);
             assertThat(why.detail()).contains(fault.reason);
         }
-        assertThat(scheduler.runUntil(() -> leadsAny(slow) || !allAvoid(List.of(slow)), 60_000)).isFalse();
+        assertThat(scheduler.runUntil(() -> leadsAny(slow) || !allAvoid(List.of(slow)), 60_000))
+                .isFalse();
 
         heal();
         assertThat(scheduler.runUntil(() -> leadsAny(slow), 20_000)).isFalse();
@@ -69,7 +70,8 @@ class SlowNodeTest {
         strike(slow, fault);
         scheduler.runFor(10_000);
 
-        assertThat(scheduler.runUntil(() -> leadsAny(slow) || !allAvoid(List.of(slow)), 30_000)).isFalse();
+        assertThat(scheduler.runUntil(() -> leadsAny(slow) || !allAvoid(List.of(slow)), 30_000))
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -117,7 +119,8 @@ class SlowNodeTest {
         Node drained = leader();
         new Inspector(world).ask(ShardId.CONTROL, new RosterChange.Assign(drained.id(), Roster.Duty.DRAINED));
         scheduler.runFor(5000);
-        assertThat(scheduler.runUntil(() -> leadsAny(drained) || !allAvoid(List.of(drained)), 30_000)).isFalse();
+        assertThat(scheduler.runUntil(() -> leadsAny(drained) || !allAvoid(List.of(drained)), 30_000))
+                .isFalse();
 
         leader().kill();
         new Inspector(world).ask(SHARD, new NumberList.Add(1, 0));
@@ -166,11 +169,15 @@ class SlowNodeTest {
     }
 
     private boolean allAvoid(List<Node> avoided) {
-        return world.nodes().stream().filter(Node::running).allMatch(node -> avoidedBy(node).equals(avoided));
+        return world.nodes().stream()
+                .filter(Node::running)
+                .allMatch(node -> avoidedBy(node).equals(avoided));
     }
 
     private List<Node> avoidedBy(Node judge) {
-        return world.nodes().stream().filter(node -> judge.avoided().contains(node.id())).toList();
+        return world.nodes().stream()
+                .filter(node -> judge.avoided().contains(node.id()))
+                .toList();
     }
 
     private Node leader() {

@@ -1,7 +1,8 @@
 package clickledger.contract;
 
+import static clickledger.contract.Api.click;
+import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static clickledger.contract.Api.click; import static clickledger.contract.ManualCluster.eventually;
 
 import java.io.IOException;
 import java.net.ConnectException;
@@ -35,7 +36,12 @@ class PlannedStopTest {
 
             cluster.local().node(1).process().orElseThrow().destroy();
 
-            eventually().until(() -> cluster.node(1).get("/health/ready").json().toString().contains("told to stop"));
+            eventually()
+                    .until(() -> cluster.node(1)
+                            .get("/health/ready")
+                            .json()
+                            .toString()
+                            .contains("told to stop"));
             for (Future<IOException> sender : senders) {
                 assertThat(sender.get()).isInstanceOf(ConnectException.class);
             }
@@ -43,13 +49,19 @@ class PlannedStopTest {
     }
 
     private IOException sendUntilItFails(ManualCluster cluster, int sender) throws InterruptedException {
-        try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(cluster.local().node(1).url() + "/v1/clicks"))
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            URI.create(cluster.local().node(1).url() + "/v1/clicks"))
                     .header("Authorization", "Bearer " + cluster.local().token())
                     .header("Content-Type", "application/json");
             for (int number = 0; ; number++) {
-                String body = JsonMapper.shared().writeValueAsString(click(sender + "-" + number, 1, 1, cluster.now(), 1));
-                int status = client.send(request.POST(HttpRequest.BodyPublishers.ofString(body)).build(), HttpResponse.BodyHandlers.discarding())
+                String body =
+                        JsonMapper.shared().writeValueAsString(click(sender + "-" + number, 1, 1, cluster.now(), 1));
+                int status = client.send(
+                                request.POST(HttpRequest.BodyPublishers.ofString(body))
+                                        .build(),
+                                HttpResponse.BodyHandlers.discarding())
                         .statusCode();
                 confirmed.addAndGet(status == 200 ? 1 : 0);
             }

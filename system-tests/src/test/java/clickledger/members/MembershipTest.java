@@ -40,7 +40,9 @@ class MembershipTest {
             assertThat(replicasOn(nodes("add"), 5))
                     .as("five nodes get five replicas")
                     .isEqualTo(7);
-            assertThat(replicasOn(nodes("drain", "5"), 5)).as("no node is spare").isEqualTo(7);
+            assertThat(replicasOn(nodes("drain", "5"), 5))
+                    .as("no node is spare")
+                    .isEqualTo(7);
             nodes("resume", "5");
             assertThat(replicasOn(nodes("replicas", "3"), 5)).isBetween(4L, 5L);
             assertThat(Command.run(directory, "status").out())

@@ -180,7 +180,15 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         }
         CompletableFuture<Boolean> faultIsDue = new CompletableFuture<>();
         CompletableFuture<@Nullable Double> recoverySeconds = faultIsDue.thenCompose(_ -> faults.get());
-        BenchWatch watch = new BenchWatch(servers, maxDiskBytes(), progress -> { if (fault.isDue(progress, load.warmUp)) { faultIsDue.complete(true); } }, output);
+        BenchWatch watch = new BenchWatch(
+                servers,
+                maxDiskBytes(),
+                progress -> {
+                    if (fault.isDue(progress, load.warmUp)) {
+                        faultIsDue.complete(true);
+                    }
+                },
+                output);
         ShardWatch shards = new ShardWatch();
         LoadReport report;
         try (ClickLedgerClient client =

@@ -1,6 +1,5 @@
 package clickledger.bench.rig;
 
-import java.util.function.Consumer;
 import clickledger.bench.run.Progress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Samples the servers while a run proceeds, and stops the run if they take too much disk. */

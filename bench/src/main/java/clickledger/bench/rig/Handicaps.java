@@ -16,7 +16,13 @@ final class Handicaps {
     /** Tracing also adds some microseconds to each other system call. */
     static void delayEachSyncBy50Ms(ProcessHandle node) {
         String calls = "fsync,fdatasync";
-        start("strace", "-qqfo/dev/null", "--trace=" + calls, "--inject=" + calls + ":delay_exit=50ms", "-p", pid(node));
+        start(
+                "strace",
+                "-qqfo/dev/null",
+                "--trace=" + calls,
+                "--inject=" + calls + ":delay_exit=50ms",
+                "-p",
+                pid(node));
     }
 
     /** It keeps only the last of its cores, and shares that with busy loops. */
@@ -34,7 +40,9 @@ final class Handicaps {
 
     private static void start(String... command) {
         try {
-            new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+            new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

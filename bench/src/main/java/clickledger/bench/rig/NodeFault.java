@@ -1,12 +1,7 @@
 package clickledger.bench.rig;
 
-import clickledger.core.replica.Futures;
-import clickledger.bench.traffic.Scenario;
 import clickledger.bench.run.Progress;
-import tools.jackson.databind.JsonNode;
-import java.util.Collections;
-import java.util.Objects;
-import java.util.List;
+import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
@@ -15,16 +10,21 @@ import clickledger.cli.local.LocalNode;
 import clickledger.cli.local.Polling;
 import clickledger.cli.status.Look;
 import clickledger.client.ClickLedgerClient;
+import clickledger.core.replica.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** What happens to the nodes during a benchmark: some fail and return or become slow, or all are restarted in turn. */
 final class NodeFault {
@@ -113,7 +113,9 @@ final class NodeFault {
     /** Whether it is time to call {@link #schedule}. */
     boolean isDue(Progress progress, Duration warmUp) {
         return !progress.phase().equals(Scenario.WARM_UP)
-                || (kind != null && kind.slows() && progress.offsetMs() >= warmUp.minus(TIME_TO_AVOID).toMillis());
+                || (kind != null
+                        && kind.slows()
+                        && progress.offsetMs() >= warmUp.minus(TIME_TO_AVOID).toMillis());
     }
 
     /** Gives the seconds until the nodes were ready after their return, or were avoided. Null if neither happened. */
@@ -126,22 +128,26 @@ final class NodeFault {
             return CompletableFuture.supplyAsync(() -> roll(scratch, cluster, output), after(at));
         }
         List<LocalNode> nodes = nodeIds.stream().distinct().map(cluster::node).toList();
-        CompletableFuture<?> struck = Futures.each(nodes, node -> CompletableFuture.supplyAsync(
-                () -> {
-                    output.progress("%s node %d", chosen, node.id());
-                    fail(chosen, node);
-                    return node;
-                },
-                after(chosen.slows() ? Duration.ZERO : at)));
+        CompletableFuture<?> struck = Futures.each(
+                nodes,
+                node -> CompletableFuture.supplyAsync(
+                        () -> {
+                            output.progress("%s node %d", chosen, node.id());
+                            fail(chosen, node);
+                            return node;
+                        },
+                        after(chosen.slows() ? Duration.ZERO : at)));
         if (chosen.slows()) {
             return struck.thenApplyAsync(_ -> secondsUntilAvoided(cluster, output), after(Duration.ZERO));
         }
-        return struck.thenCompose(_ -> Futures.each(nodes, node -> CompletableFuture.supplyAsync(
-                        () -> {
-                            output.progress("bringing node %d back", node.id());
-                            return recover(chosen, node, scratch);
-                        },
-                        after(length))))
+        return struck.thenCompose(_ -> Futures.each(
+                        nodes,
+                        node -> CompletableFuture.supplyAsync(
+                                () -> {
+                                    output.progress("bringing node %d back", node.id());
+                                    return recover(chosen, node, scratch);
+                                },
+                                after(length))))
                 .thenApply(Collections::max);
     }
 
@@ -161,7 +167,8 @@ final class NodeFault {
 
     private @Nullable Double secondsUntilAvoided(LocalCluster cluster, Output output) {
         long startNs = System.nanoTime();
-        try (ClickLedgerClient client = ClusterOptions.of(cluster.directory()).client().open()) {
+        try (ClickLedgerClient client =
+                ClusterOptions.of(cluster.directory()).client().open()) {
             if (!Polling.until(AVOIDANCE_LIMIT, () -> isAvoided(client.get("/v1/status")))) {
                 output.progress("not avoided within %d s", AVOIDANCE_LIMIT.toSeconds());
                 return null;
@@ -175,8 +182,14 @@ final class NodeFault {
     }
 
     private boolean isAvoided(JsonNode status) {
-        return status.get("nodes").valueStream().allMatch(node -> node.hasNonNull("avoided") || !nodeIds.contains(node.get("id").intValue()))
-                && status.get("shards").valueStream().noneMatch(shard -> nodeIds.contains(shard.path("leader").intValue(0)));
+        return status.get("nodes")
+                        .valueStream()
+                        .allMatch(node -> node.hasNonNull("avoided")
+                                || !nodeIds.contains(node.get("id").intValue()))
+                && status.get("shards")
+                        .valueStream()
+                        .noneMatch(
+                                shard -> nodeIds.contains(shard.path("leader").intValue(0)));
     }
 
     private double roll(ScratchCluster scratch, LocalCluster cluster, Output output) {

@@ -55,8 +55,9 @@ final class PacketRelay {
         }
         TunDevice inner = new TunDevice(DEVICE);
         Processes.run("ip", "link", "set", DEVICE, "netns", Long.toString(holder.pid()));
-        Processes.run(Stream.concat(entrance().stream(), Stream.of("sh", "-c", ROUTING, NODES_CALLING_PORTS, "from all"))
-                .toArray(String[]::new));
+        Processes.run(
+                Stream.concat(entrance().stream(), Stream.of("sh", "-c", ROUTING, NODES_CALLING_PORTS, "from all"))
+                        .toArray(String[]::new));
         TunDevice outer = new TunDevice(DEVICE);
         Processes.run(
                 "sh",

@@ -1,18 +1,18 @@
 package clickledger.bench.rig;
 
-import clickledger.cli.local.LocalNode;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Map;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
 import clickledger.cli.local.LocalPorts;
 import clickledger.cluster.machine.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,7 +66,8 @@ final class ScratchCluster implements AutoCloseable {
 
     /** From now on that node is started by this command, which must replace itself with the rest. */
     void launchUnder(int id, List<String> command) {
-        List<String> prefix = Stream.concat(command.stream(), launch.prefix().stream()).toList();
+        List<String> prefix =
+                Stream.concat(command.stream(), launch.prefix().stream()).toList();
         ownLaunches.put(id, new Launch(prefix, launch.jvmOptions(), launch.mainClass()));
     }
 

@@ -115,7 +115,9 @@ public final class NodesCommand {
         }
     }
 
-    @Command(name = "drain", description = "Move leads and clients off a node, and its replicas if other nodes can take them.")
+    @Command(
+            name = "drain",
+            description = "Move leads and clients off a node, and its replicas if other nodes can take them.")
     void drain(@Parameters(paramLabel = "ID", description = ID) int id, @Mixin Common common) throws IOException {
         run(common, client -> assign(client, id, "drained"));
     }

@@ -29,7 +29,8 @@ final class DiskTimes {
 
     /** Gives for how long the trial read has waited. */
     long look(List<Vitals> replicas) {
-        writeWaitsMs.add(replicas.stream().mapToLong(Vitals::unsyncedForMs).max().orElse(0));
+        writeWaitsMs.add(
+                replicas.stream().mapToLong(Vitals::unsyncedForMs).max().orElse(0));
         readWaitMs += reading ? NodeHealth.LOOK_MS : 0;
         return readWaitMs;
     }

@@ -133,7 +133,7 @@ public final class NodeHealth {
                         replica.work().appliedIndex());
             }
         }
-        for (ShardId shard : behind) {
+        for (ShardId shard : List.copyOf(behind)) {
             if (!stalls.isBehind(shard) && behind.remove(shard)) {
                 LOG.info("{} is no longer behind its leader", shard);
             }

@@ -49,7 +49,12 @@ final class Slowness {
      * @param overworked whether its own work fills its cores, so that any node would be as slow in its place
      * @param stall what stands still on it, if anything
      */
-    record Round(List<Witness> witnesses, long diskMs, long pauseMs, boolean overworked, @Nullable String stall) {}
+    record Round(
+            List<Witness> witnesses,
+            long diskMs,
+            long pauseMs,
+            boolean overworked,
+            @Nullable String stall) {}
 
     enum Cause {
         STALL,
@@ -96,7 +101,8 @@ final class Slowness {
                         : Math.min(LONGEST_CALM_MS, 2 * neededCalmMs);
                 yield new Slow(commonest(bad), 0);
             }
-            case Slow(Finding finding, long _) when bad.size() > BAD_ROUNDS_OF_CALM ->
+            case Slow(Finding finding, long _)
+            when bad.size() > BAD_ROUNDS_OF_CALM ->
                 new Slow(count(bad, finding.cause()) > 0 ? finding : commonest(bad), 0);
             case Slow(Finding finding, long calmForMs) ->
                 calmForMs < neededCalmMs ? new Slow(finding, calmForMs + ROUND_MS) : new Quick(0);
@@ -110,7 +116,8 @@ final class Slowness {
         }
         if (most(all, witness -> isLate(witness.worstMs(), witness.usualMs()))) {
             long worstMs = median(all, Witness::worstMs);
-            String times = " (it answers in up to " + worstMs + " ms, the others in " + median(all, Witness::usualMs) + ")";
+            String times =
+                    " (it answers in up to " + worstMs + " ms, the others in " + median(all, Witness::usualMs) + ")";
             if (FACTOR * round.pauseMs() >= worstMs) {
                 return round.overworked() ? null : new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times);
             }

@@ -160,7 +160,8 @@ final class Stalls {
         } else {
             replica.tasks.look(work.tasksEnded(), work.tasksBegun());
             replica.reading.look(work.oldestRead().orElse(Long.MAX_VALUE), Long.MAX_VALUE);
-            // A leader that pauses only holds its senders back. One that has just won can't serve until it has applied all.
+            // A leader that pauses only holds its senders back. One that has just won can't serve until it has applied
+            // all.
             replica.applying.look(work.appliedIndex(), work.leads() ? -1 : vitals.commitIndex());
         }
         long diskMs = Math.max(vitals.unsyncedForMs(), readWaitMs);

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.compare.Replays;
 import clickledger.cluster.config.NodeConfig;
@@ -8,6 +7,7 @@ import clickledger.cluster.config.Placement;
 import clickledger.cluster.files.DiskSpace;
 import clickledger.cluster.files.FileServices;
 import clickledger.cluster.group.RaftNetwork;
+import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;

@@ -2,10 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.files.DiskSpace;
 import clickledger.cluster.files.FileSet;
-import clickledger.core.replica.ShardId;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Counts what has gone wrong on this node, for its {@link HostReport}. Safe for any thread. */
 final class Incidents {

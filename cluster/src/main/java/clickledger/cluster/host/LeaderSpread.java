@@ -1,8 +1,8 @@
 package clickledger.cluster.host;
 
-import clickledger.core.replica.Compute;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.util.Comparator;
@@ -47,7 +47,8 @@ final class LeaderSpread {
     /** Who takes over from a leader that must go. If its node is stopping there is time to choose one that has warmed up. */
     Optional<MemberId> successor(ShardId shard, Leadership leadership) {
         List<MemberId> ready = leadership.successors(0);
-        Comparator<MemberId> order = Comparator.comparing((MemberId peer) -> !ready.contains(peer)).thenComparing(leadership::isAvoided);
+        Comparator<MemberId> order =
+                Comparator.comparing((MemberId peer) -> !ready.contains(peer)).thenComparing(leadership::isAvoided);
         Optional<MemberId> chosen = leadership.candidates(0).stream()
                 .min(services.health().isStopping() ? order.thenComparing(bestFirst(shard, leadership)) : order)
                 .filter(peer -> prepares(shard, leadership, peer));
@@ -75,7 +76,8 @@ final class LeaderSpread {
                 })
                 .filter(peer -> !leadership.isAvoided(peer))
                 .filter(peer -> avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? 1 : 2))
-                .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer)).thenComparing(bestFirst(shard, leadership)))
+                .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
+                        .thenComparing(bestFirst(shard, leadership)))
                 .filter(peer -> prepares(shard, leadership, peer));
         better.ifPresent(peer -> {
             nextLookMs = nowMs + MOVE_GAP_MS;
@@ -119,7 +121,8 @@ final class LeaderSpread {
         Map<Integer, Long> leads = new HashMap<>();
         for (Peers.NodeView node : services.peers().nodes()) {
             long count = node.replicas().stream()
-                    .filter(replica -> replica.leading() && replica.shard().kind() == kind && !isPassing(replica.shard()))
+                    .filter(replica ->
+                            replica.leading() && replica.shard().kind() == kind && !isPassing(replica.shard()))
                     .count();
             leads.put(node.member().id(), count);
         }

@@ -1,15 +1,14 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.health.Vitals;
-import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Fitness;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.health.NodeHealth;
+import clickledger.cluster.health.Vitals;
 import clickledger.cluster.life.Event;
-import clickledger.cluster.machine.StallTimer;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -184,11 +183,7 @@ final class MemberWatch {
         boolean diskLow = services.space().isLow();
         hasServed |= instance != null && instance.hasCaughtUp();
         member.setFitness(
-                new Fitness(
-                        flaw == null,
-                        diskLow,
-                        hasServed || standingMs >= HUNG_MS,
-                        health.isAvoided()),
+                new Fitness(flaw == null, diskLow, hasServed || standingMs >= HUNG_MS, health.isAvoided()),
                 instance != null && instance.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
         if (instance != null) {
             instance.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
@@ -13,6 +12,7 @@ import clickledger.cluster.group.FoundGroup;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.RaftNetwork;
+import clickledger.cluster.health.NodeHealth;
 import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.life.Event;
 import clickledger.cluster.machine.Machine;
@@ -255,7 +255,10 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private void check() {
-        services.health().look(keepers.values().stream().flatMap(keeper -> keeper.vitals().stream()).toList());
+        services.health()
+                .look(keepers.values().stream()
+                        .flatMap(keeper -> keeper.vitals().stream())
+                        .toList());
         keepers.values().forEach(ReplicaKeeper::check);
     }
 

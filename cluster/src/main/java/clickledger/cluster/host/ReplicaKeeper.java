@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.health.Vitals;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.cluster.aside.Quarantine;
@@ -13,6 +12,7 @@ import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.health.Vitals;
 import clickledger.cluster.life.Effects;
 import clickledger.cluster.life.Ending;
 import clickledger.cluster.life.Event;

@@ -133,7 +133,8 @@ final class Grower {
             }
             return now.with(
                     growth.planning(plan),
-                    Rebalancing.plan(targets, Holders.after(now, now.seats(), now.replicas()), now.replicas(), Set.of()));
+                    Rebalancing.plan(
+                            targets, Holders.after(now, now.seats(), now.replicas()), now.replicas(), Set.of()));
         });
     }
 

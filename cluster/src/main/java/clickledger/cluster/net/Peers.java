@@ -1,7 +1,5 @@
 package clickledger.cluster.net;
 
-import java.util.Objects;
-import clickledger.core.io.Since;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -9,6 +7,7 @@ import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -68,7 +68,8 @@ public final class Peers {
     }
 
     /** A node as last heard. One that is down has no replicas. */
-    public record NodeView(Member member, State state, List<ReplicaReport> replicas, AvoidedNodes.@Nullable Why avoided) {
+    public record NodeView(
+            Member member, State state, List<ReplicaReport> replicas, AvoidedNodes.@Nullable Why avoided) {
         public NodeView(Member member, State state, List<ReplicaReport> replicas) {
             this(member, state, replicas, null);
         }
@@ -76,7 +77,13 @@ public final class Peers {
 
     /** Sent to each peer, which answers with its own. */
     @Format("net.heartbeat")
-    record Heartbeat(long bootId, long sequence, ClockReading clock, boolean started, List<ReplicaReport> replicas, @Since(3) AvoidedNodes.@Nullable Why avoid)
+    record Heartbeat(
+            long bootId,
+            long sequence,
+            ClockReading clock,
+            boolean started,
+            List<ReplicaReport> replicas,
+            @Since(3) AvoidedNodes.@Nullable Why avoid)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -157,7 +164,10 @@ public final class Peers {
     public Map<Integer, AvoidedNodes.Why> othersWishesToBeAvoided() {
         Map<Integer, AvoidedNodes.Why> wishes = new HashMap<>();
         latest.forEach((node, heartbeat) -> {
-            if (heartbeat.avoid() != null && node != self() && isUp(node) && directory.find(node).isPresent()) {
+            if (heartbeat.avoid() != null
+                    && node != self()
+                    && isUp(node)
+                    && directory.find(node).isPresent()) {
                 wishes.put(node, heartbeat.avoid());
             }
         });
@@ -220,7 +230,11 @@ public final class Peers {
             return new NodeView(member, State.DOWN, List.of());
         }
         boolean ready = heartbeat.started() && heartbeat.replicas().stream().allMatch(ReplicaReport::serving);
-        return new NodeView(member, ready ? State.READY : State.CATCHING_UP, heartbeat.replicas(), avoided.why(member.id()).orElse(null));
+        return new NodeView(
+                member,
+                ready ? State.READY : State.CATCHING_UP,
+                heartbeat.replicas(),
+                avoided.why(member.id()).orElse(null));
     }
 
     private void beatForever() {

@@ -73,15 +73,18 @@ class RosterChangeTest {
     @Test
     void aDrainedNodeKeepsItsReplicasUntilAnotherCanTakeThem() {
         Roster drained = new RosterChange.Assign(1, Duty.DRAINED).applyTo(founded(3));
-        assertThat(drained.targets()).allSatisfy(target -> assertThat(target.nodes()).containsExactly(1, 2, 3));
+        assertThat(drained.targets())
+                .allSatisfy(target -> assertThat(target.nodes()).containsExactly(1, 2, 3));
         assertThatThrownBy(() -> new RosterChange.Assign(2, Duty.DRAINED).applyTo(drained))
                 .hasMessageContaining("a majority of the 3 replicas must be on active nodes");
         assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.LEAVING).applyTo(drained))
                 .hasMessageContaining("3 replicas need as many active nodes");
 
         Roster grown = add(4).applyTo(drained);
-        assertThat(grown.targets()).allSatisfy(target -> assertThat(target.nodes()).containsExactly(2, 3, 4));
-        assertThat(new RosterChange.Assign(3, Duty.DRAINED).applyTo(grown).targets()).isEqualTo(grown.targets());
+        assertThat(grown.targets())
+                .allSatisfy(target -> assertThat(target.nodes()).containsExactly(2, 3, 4));
+        assertThat(new RosterChange.Assign(3, Duty.DRAINED).applyTo(grown).targets())
+                .isEqualTo(grown.targets());
     }
 
     @Test

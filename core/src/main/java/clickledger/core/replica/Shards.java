@@ -1,14 +1,14 @@
 package clickledger.core.replica;
 
 import clickledger.core.model.ShardMap;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reaches any shard or node of the cluster. Futures fail with a {@link Refusal}, at the latest after the timeout. */
 public interface Shards {
@@ -55,6 +55,8 @@ public interface Shards {
         Collections.sort(nodes);
         Collections.rotate(nodes, -turn);
         Map<Boolean, List<Integer>> avoided = nodes.stream().collect(Collectors.partitioningBy(this::isAvoided));
-        return Stream.of(false, true).flatMap(last -> avoided.getOrDefault(last, List.of()).stream()).toList();
+        return Stream.of(false, true)
+                .flatMap(last -> avoided.getOrDefault(last, List.of()).stream())
+                .toList();
     }
 }

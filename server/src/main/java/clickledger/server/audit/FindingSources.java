@@ -4,7 +4,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Shards;
 import clickledger.server.recount.FindingLists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +25,8 @@ final class FindingSources {
 
     CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
         // Sealing tries them in this order too, so the first that can answer most likely has the list.
-        List<Integer> nodes = new ArrayList<>(shards.servingNodesInTurn(read.shard(), read.shard().index()));
+        List<Integer> nodes = new ArrayList<>(
+                shards.servingNodesInTurn(read.shard(), read.shard().index()));
         if (nodes.isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + read.shard() + " serves");
         }

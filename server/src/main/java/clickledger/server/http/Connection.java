@@ -232,7 +232,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (next == null || next.stage == Stage.RECEIVING || streaming || !channel.isWritable()) {
             return false;
         }
-        if (!started.isEmpty() && (leaving || !(next.takesBatches() && started.getLast().takesBatches()))) {
+        if (!started.isEmpty()
+                && (leaving || !(next.takesBatches() && started.getLast().takesBatches()))) {
             return false;
         }
         started.add(waiting.remove());

@@ -1,12 +1,12 @@
 package clickledger.simulation.world;
 
-import java.util.HashMap;
-import java.util.Map;
 import clickledger.cluster.host.NumberList;
 import clickledger.cluster.net.Frame;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

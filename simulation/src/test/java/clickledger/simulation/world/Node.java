@@ -1,6 +1,5 @@
 package clickledger.simulation.world;
 
-import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
@@ -8,6 +7,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package clickledger.simulation.world;
 
-import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
@@ -8,6 +7,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.node.Replication;
 import clickledger.core.io.DamagedFileException;

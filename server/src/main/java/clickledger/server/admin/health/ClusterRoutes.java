@@ -77,7 +77,7 @@ public final class ClusterRoutes {
                     view.state(),
                     view.member().url(),
                     view.member().zone(),
- view.avoided());
+                    view.avoided());
         }
     }
 

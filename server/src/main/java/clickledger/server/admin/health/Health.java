@@ -1,8 +1,8 @@
 package clickledger.server.admin.health;
 
-import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Peers;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
@@ -67,7 +67,7 @@ public record Health(
                     view.state(),
                     view.member().url(),
                     view.member().zone(),
- view.avoided(),
+                    view.avoided(),
                     host == null ? null : host.diskFreeBytes(),
                     host == null ? null : host.diskLow(),
                     host == null ? null : host.clockAgrees(),

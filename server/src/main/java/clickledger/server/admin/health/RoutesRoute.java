@@ -56,6 +56,13 @@ public record RoutesRoute(NodeServices node) {
     }
 
     private static Availability stateOf(Peers.NodeView view) {
+        if (view.avoided() != null) {
+            return switch (view.avoided().kind()) {
+                case SLOW -> Availability.SLOW;
+                case DRAINING -> Availability.DRAINING;
+                case STOPPING -> Availability.STOPPING;
+            };
+        }
         return switch (view.state()) {
             case DOWN -> Availability.DOWN;
             case CATCHING_UP -> Availability.CATCHING_UP;

@@ -1,10 +1,9 @@
 package clickledger.server.admin.metrics;
 
-import java.util.Locale;
-import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.time.ClockStatus;
@@ -23,6 +22,7 @@ import clickledger.server.http.Values;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
