@@ -128,8 +128,7 @@ class RescuedFolderTest {
     }
 
     private void leaveClick(String id, boolean committed) throws IOException {
-        byte[] rows = AttemptRows.pack(List.of(new Attempt(id, 1, 1, nowMs, 5, null)));
-        leave(new RescuedAttempts(rows, new long[] {nowMs}, committed), committed);
+        leave(RescuedAttempts.of(List.of(new Attempt(id, 1, 1, nowMs, 5, null)), new long[] {nowMs}, committed), committed);
     }
 
     private void leaveVoid(String id, String author) throws IOException {

@@ -98,7 +98,7 @@ class RestoredClickTest {
 
     private IdIndex erring(IdIndex real) {
         return Interposer.wrap(IdIndex.class, real, "lookUp", (attempts, lookUp) -> {
-            boolean strikes = errs && ((AttemptRows) attempts).remainingBytes() > 0;
+            boolean strikes = errs && ((AttemptRows) attempts).sizeBytes() > 0;
             IdIndex.Lookup found = (IdIndex.Lookup) lookUp.apply(attempts);
             return !strikes
                     ? found

@@ -26,8 +26,8 @@ final class EarlyClicks {
             return true;
         }
         crc.reset();
-        crc.update(row.array(), row.start(), row.end() - row.start());
-        long hash = (crc.getValue() + 1) * MIXER;
+        crc.update(row.array(), row.start(), row.idLength());
+        long hash = ((crc.getValue() + 1) * MIXER + row.eventTimeMs()) * MIXER;
         if (!isSampled(hash)) {
             return false;
         }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
@@ -17,7 +18,10 @@ import java.util.List;
  * entry is a record of {@link Wire}'s.
  */
 record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
-    private static final Header WRITES = new Header("click.log.writes", 1);
+    private static final Header WRITES = new Header("click.log.writes", 3);
+
+    /** Its attempts are {@link VarintRows}. */
+    private static final Header ROW_WRITES = new Header(WRITES.id(), 1);
 
     /** Ends the batch and the segment, and has every replica take a checkpoint. */
     @Format("click.log.save")
@@ -43,23 +47,34 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     @Format(value = "click.log.count-withdrawals", since = 3)
     record CountWithdrawals() {}
 
-    static byte[] encode(Writes writes, ByteWriter attempts) {
+    /** @param asColumns whether {@link clickledger.core.io.FormatGate#COLUMNS} is open */
+    static byte[] encode(Writes writes, ByteWriter attempts, boolean asColumns) {
+        if (asColumns) {
+            return encode(WRITES, writes, attempts.array(), attempts.size());
+        }
+        byte[] rows = VarintRows.of(new AttemptRows(attempts.array(), 0, attempts.size()));
+        return encode(ROW_WRITES, writes, rows, rows.length);
+    }
+
+    private static byte[] encode(Header header, Writes writes, byte[] attempts, int attemptBytes) {
         byte[] packed = WritesCodec.encode(writes);
-        return WRITES.start(Integer.BYTES + packed.length + attempts.size())
+        return header.start(Integer.BYTES + packed.length + attemptBytes)
                 .putInt(packed.length)
                 .put(packed)
-                .put(attempts.array(), 0, attempts.size())
+                .put(attempts, 0, attemptBytes)
                 .array();
     }
 
     /** A {@code ClickEntry}, or another entry's record. */
     static Object decode(byte[] bytes) {
-        if (!Header.read(bytes, 0).equals(WRITES)) {
+        Header header = Header.read(bytes, 0);
+ if (!header.equals(WRITES) && !header.equals(ROW_WRITES)) {
             return Wire.decode(bytes, Object.class);
         }
         int start = WRITES.sizeBytes() + Integer.BYTES;
         int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
-        return new ClickEntry(WritesCodec.decode(new ByteReader(bytes, start, end)), bytes, end);
+        Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end));
+        return header.equals(WRITES) ? new ClickEntry(writes, bytes, end) : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
     }
 
     AttemptRows attempts() {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -233,8 +234,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
 
         private void endBatch() {
             if (!attempts.isEmpty()) {
-                requests.add(new RescuedAttempts(
-                        AttemptRows.pack(attempts), Arrays.copyOf(stampsMs, attempts.size()), committed));
+                requests.add(RescuedAttempts.of(attempts, Arrays.copyOf(stampsMs, attempts.size()), committed));
             }
             if (!verdicts.isEmpty()) {
                 requests.add(new RescuedVerdicts(List.copyOf(verdicts), committed));

@@ -1,5 +1,8 @@
 package clickledger.core.clicks;
 
+import java.util.ArrayList;
+import java.util.List;
+import clickledger.core.model.Attempt;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -30,7 +33,15 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
             return leader.store(request);
         }
         LongPredicate isEarly = earlyTest(lagMs);
-        return isEarly == null ? clockIsWrong() : storeTimely(request, isEarly);
+        if (isEarly == null) {
+            return clockIsWrong();
+        }
+        for (AttemptRows row = new AttemptRows(request.rows()); row.next(); ) {
+            if (isEarly.test(row.eventTimeMs())) {
+                return storeTimely(request, isEarly);
+            }
+        }
+        return leader.store(request);
     }
 
     /** A verdict would stop waiting for its click when the cluster time leaps. Its request is refused whole. */
@@ -64,7 +75,7 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
     }
 
     private CompletableFuture<Stored> storeTimely(StoreAttempts request, LongPredicate isEarly) {
-        ByteWriter rows = new ByteWriter(request.rows().length);
+        List<Attempt> rows = new ArrayList<>();
         BitSet timely = new BitSet();
         // A later copy of an id waits with an early one, since the first copy must win.
         Set<ByteBuffer> earlyIds = new HashSet<>();
@@ -75,12 +86,12 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
                 earlyIds.add(id);
             } else if (!earlyIds.contains(id)) {
                 timely.set(item);
-                rows.write(row.array(), row.start(), row.end() - row.start());
+                rows.add(row.toAttempt());
             }
         }
         CompletableFuture<Stored> rest = timely.isEmpty()
                 ? CompletableFuture.completedFuture(new Stored(machine.stampMs(), new byte[0]))
-                : leader.store(new StoreAttempts(rows.toArray(), timely.cardinality()));
+                : leader.store(new StoreAttempts(AttemptRows.pack(rows), timely.cardinality()));
         return rest.thenApply(stored -> {
             byte[] statuses = new byte[request.count()];
             Arrays.fill(statuses, ItemStatus.EARLY.code());

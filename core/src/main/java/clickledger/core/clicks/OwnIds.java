@@ -21,10 +21,8 @@ record OwnIds(ShardId shard, Ownership ownership) {
 
     boolean include(AttemptRows row) {
         KeyRange keys = ownership.keys();
-        byte[] text = new byte[ClickIds.MAX_LENGTH];
         while (row.next()) {
-            int length = ClickIds.unpack(row.array(), row.start(), text, 0);
-            if (!keys.contains(Partitions.keyOfClickId(text, 0, length))) {
+            if (!keys.contains(Partitions.keyOfPackedId(row.array(), row.start()))) {
                 return false;
             }
         }

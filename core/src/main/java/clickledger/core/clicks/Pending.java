@@ -21,12 +21,7 @@ sealed interface Pending {
 
     CompletableFuture<?> answer();
 
-    record Attempts(StoreAttempts request, IdIndex.Probe probe, CompletableFuture<Stored> answer) implements Pending {
-        @Override
-        public int bytes() {
-            return request.rows().length;
-        }
-    }
+    record Attempts(StoreAttempts request, IdIndex.Probe probe, int bytes, CompletableFuture<Stored> answer) implements Pending {}
 
     record Verdicts(
             Writes.VerdictGroup group, Map<String, FiledClick> filed, int bytes, CompletableFuture<Stored> answer)

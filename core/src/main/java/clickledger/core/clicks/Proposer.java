@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
@@ -216,14 +217,18 @@ final class Proposer {
         Map<String, FiledClick> filed = new HashMap<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
-        int rows = 0;
+        EntryDigest digest = EntryDigest.NONE;
+ int attemptRows = 0;
+ int rows = 0;
         int bytes = 0;
         for (Pending pending : taken) {
             rows += pending.rows();
             bytes += pending.bytes();
             switch (pending) {
                 case Pending.Attempts some -> {
-                    attempts.write(some.request().rows(), 0, some.bytes());
+                    attempts.write(some.request().rows(), 0, some.request().rows().length);
+ digest = digest.followedBy(some.request().digest(), attemptRows);
+ attemptRows += some.rows();
                     probes.add(some.probe());
                 }
                 case Pending.Verdicts some -> {
@@ -240,10 +245,8 @@ final class Proposer {
                 () -> new AttemptRows(attempts.array(), 0, attempts.size()), probes, verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
-        EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));
         return ClickEntry.encode(
-                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()),
-                attempts);
+                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()), attempts, context.allows(FormatGate.COLUMNS));
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -1,14 +1,31 @@
 package clickledger.core.clicks;
 
+import java.util.ArrayList;
+import java.util.List;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 
 /**
  * Stores valid attempts that a replica had to drop. One that is left out is answered as a duplicate.
  *
- * @param rows as in {@link StoreAttempts}
+ * @param rows as {@link VarintRows}
  * @param stampsMs the stamp that each had
  * @param committed whether they are known to have been committed. If not, they may have been
  */
 @Format(value = "click.rescued-attempts", since = 2)
-public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {}
+public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {
+ public static RescuedAttempts of(List<Attempt> attempts, long[] stampsMs, boolean committed) {
+ return new RescuedAttempts(VarintRows.of(new AttemptRows(AttemptRows.pack(attempts))), stampsMs, committed);
+ }
+
+ public List<Attempt> toAttempts() {
+        List<Attempt> attempts = new ArrayList<>();
+        for (AttemptRows row = new AttemptRows(VarintRows.toBlocks(rows, 0)); row.next(); ) {
+            attempts.add(row.toAttempt());
+        }
+ return attempts;
+ }
+}

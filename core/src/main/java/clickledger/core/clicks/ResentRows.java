@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.VarintRows;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.ids.Decision;
@@ -88,10 +89,7 @@ final class ResentRows {
      * horizon, or seem to be unbilled because it is too old.
      */
     CompletableFuture<Stored> store(RescuedAttempts request) {
-        List<Attempt> attempts = new ArrayList<>();
-        for (AttemptRows row = new AttemptRows(request.rows()); row.next(); ) {
-            attempts.add(row.toAttempt());
-        }
+        List<Attempt> attempts = request.toAttempts();
         return search(nowMs -> {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < attempts.size(); place++) {

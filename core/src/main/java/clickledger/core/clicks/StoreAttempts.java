@@ -1,5 +1,8 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.VarintRows;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.replica.Request;
@@ -7,21 +10,32 @@ import clickledger.core.replica.Request;
 /**
  * Stores attempts in their click shard's log. The answer comes once a majority has them on disk.
  *
- * @param rows well-formed {@link clickledger.core.model.AttemptRows}, at most {@link #MAX_BYTES}
+ * @param rows well-formed {@link AttemptRows}, at most {@link #MAX_BYTES}
  * @param count how many rows there are
+ * @param digest of the rows, made before they were packed
  */
-@Format("click.store-attempts")
-public record StoreAttempts(byte[] rows, int count) implements Request<Stored>, Packed {
+@Format(value = "click.store-columns", since = 3)
+public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implements Request<Stored>, Packed {
     public static final int MAX_BYTES = 8 << 20;
 
+    public StoreAttempts(byte[] rows, int count) {
+        this(rows, count, EntryDigest.of(new AttemptRows(rows)));
+    }
+
     StoreAttempts(Packed.In in) {
-        this(in.readBytes(), in.readInt());
+        this(in.readBytes(), in.readInt(), new EntryDigest(in.fields().readSigned(), in.fields().readSigned()));
+    }
+
+    public StoreVarintRows asVarintRows() {
+        return new StoreVarintRows(VarintRows.of(new AttemptRows(rows)), count);
     }
 
     @Override
     public void pack(Packed.Out out) {
         out.writeBytes(rows);
         out.fields().writeUnsigned(count);
+        out.fields().writeSigned(digest.sum());
+        out.fields().writeSigned(digest.indexedSum());
     }
 
     @Override

@@ -1,10 +1,15 @@
 package clickledger.core.io;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 
 /** A growing buffer of bytes and variable-length integers, for packed rows. {@link ByteReader} reads them. */
 public final class ByteWriter {
     private static final int MAX_VARLONG_BYTES = 10;
+    private static final int FEW_BYTES = 3 * Long.BYTES;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes;
     private int size;
@@ -22,6 +27,20 @@ public final class ByteWriter {
         reserve(length);
         System.arraycopy(from, offset, bytes, size, length);
         size += length;
+    }
+
+    /** As {@link #write}, and quicker for the few bytes of an id or a source, whose lengths are not predicted. */
+    public void writeFew(byte[] from, int offset, int length) {
+        byte[] into = bytes;
+        int at = size;
+        if (length > FEW_BYTES || offset > from.length - FEW_BYTES || at > into.length - FEW_BYTES) {
+            write(from, offset, length);
+            return;
+        }
+        WORDS.set(into, at, (long) WORDS.get(from, offset));
+        WORDS.set(into, at + Long.BYTES, (long) WORDS.get(from, offset + Long.BYTES));
+        WORDS.set(into, at + 2 * Long.BYTES, (long) WORDS.get(from, offset + 2 * Long.BYTES));
+        size = at + length;
     }
 
     /** Adds bytes for the caller to fill in {@link #array}, and tells where they start. */

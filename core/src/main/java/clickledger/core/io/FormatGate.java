@@ -25,6 +25,11 @@ public enum FormatGate {
     /** Nodes probe each other, and say when they are to be avoided. A node may be drained with no spare one. */
     AVOIDED_NODES(3),
 
+    // The click's path
+
+    /** Attempts travel and are logged as columns. Until then they are translated to rows. */
+    COLUMNS(3),
+
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */
     SPEND(3),

@@ -1,5 +1,6 @@
 package clickledger.core.migration;
 
+import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatException;
@@ -60,7 +61,7 @@ final class OldClicks {
 
     /** The old record follows the flags, an empty list of batch ends and the attempts' digest. */
     private static byte[] writes(byte[] old, int recordEnd) {
-        EntryDigest digest = EntryDigest.of(new AttemptRows(old, recordEnd, old.length));
+        EntryDigest digest = EntryDigest.of(new AttemptRows(VarintRows.toBlocks(old, recordEnd)));
         ByteWriter added = new ByteWriter(32);
         added.writeByte(INFERRED);
         added.writeUnsigned(0);

@@ -1,13 +1,14 @@
 package clickledger.core.model;
 
+import clickledger.core.model.AttemptRows.Field;
 /**
- * A short run of {@link AttemptRows}, parsed once. The click path makes several passes over it, one for each table that
+ * A short run of {@link AttemptRows}, unpacked. The click path makes several passes over it, one for each table that
  * it consults, because the cache misses of a short loop overlap and those of a long one don't.
  */
 public final class AttemptColumns {
     public static final int CAPACITY = 256;
 
-    private final int[] starts = new int[CAPACITY + 1];
+    private final int[] starts = new int[CAPACITY];
     private final long[] advertiserIds = new long[CAPACITY];
     private final long[] adIds = new long[CAPACITY];
     private final long[] eventTimesMs = new long[CAPACITY];
@@ -18,14 +19,14 @@ public final class AttemptColumns {
     /** Replaces the content with the cursor's next rows, and tells whether there were any. */
     public boolean fill(AttemptRows row) {
         int count = 0;
-        for (; count < CAPACITY && row.next(); count++) {
-            starts[count] = row.start();
-            advertiserIds[count] = row.advertiserId();
-            adIds[count] = row.adId();
-            eventTimesMs[count] = row.eventTimeMs();
-            costsMicros[count] = row.costMicros();
+        for (int run = row.nextRun(CAPACITY); run > 0; run = count < CAPACITY ? row.nextRun(CAPACITY - count) : 0) {
+            row.readStarts(starts, count);
+            row.read(Field.ADVERTISER_ID, advertiserIds, count);
+            row.read(Field.AD_ID, adIds, count);
+            row.read(Field.EVENT_TIME_MS, eventTimesMs, count);
+            row.read(Field.COST_MICROS, costsMicros, count);
+            count += run;
         }
-        starts[count] = row.end();
         array = row.array();
         size = count;
         return count > 0;
@@ -40,14 +41,12 @@ public final class AttemptColumns {
         return array;
     }
 
-    /** Where the row, and so its packed id, starts. */
+    /** Where the row's packed id starts. */
     public int start(int row) {
         return starts[row];
     }
 
-    public int end(int row) {
-        return starts[row + 1];
-    }
+    
 
     public long advertiserId(int row) {
         return advertiserIds[row];

@@ -1,190 +1,183 @@
 package clickledger.core.model;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
-import clickledger.core.io.Varints;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over packed attempts: the form in which they leave the gateway and lie in the log. A row is the {@link
- * ClickIds packed id}; then advertiser, ad, event time and cost as variable-length integers; then the source's length
- * plus one (0 for none) and its UTF-8. Rows stand alone, so batches are joined by concatenation.
+ * A cursor over packed attempts: the form in which they leave the gateway, and lie in the log and in a segment in memory. That is a
+ * series of {@link AttemptBlock blocks} of columns. Blocks stand alone, so batches are joined by concatenation.
+ *
+ * <p>It stands on a <em>run</em> of rows of one block. Hot paths take long runs and read them a column at a time. The methods that give one
+ * value give that of the run's first row.
  */
 public final class AttemptRows {
     /** The source length of a row that has no source. */
     public static final int NO_SOURCE = -1;
 
-    private final ByteReader reader;
-    private int start;
-    private long advertiserId;
-    private long adId;
-    private long eventTimeMs;
-    private long costMicros;
-    private int sourceLength;
+    /** An attempt's numbers, in the order of a block's columns. */
+    public enum Field {
+        ADVERTISER_ID(0),
+        AD_ID(1),
+        EVENT_TIME_MS(2),
+        COST_MICROS(3);
+
+        private final int column;
+
+        Field(int column) {
+            this.column = column;
+        }
+    }
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int end;
+    private final AttemptBlock block;
+    private int row;
+    private int nextRow;
 
     public AttemptRows(byte[] rows) {
         this(rows, 0, rows.length);
     }
 
     public AttemptRows(byte[] rows, int offset, int end) {
-        reader = new ByteReader(rows, offset, end);
-    }
-
-    public static void append(
-            ByteWriter rows,
-            byte[] clickId,
-            int clickIdLength,
-            long advertiserId,
-            long adId,
-            long eventTimeMs,
-            long costMicros,
-            byte[] source,
-            int sourceLength) {
-        ClickIds.pack(clickId, 0, clickIdLength, rows);
-        appendAfterId(rows, advertiserId, adId, eventTimeMs, costMicros, source, 0, sourceLength);
-    }
-
-    /** Ends the row whose packed id was written last. */
-    public static void appendAfterId(
-            ByteWriter rows,
-            long advertiserId,
-            long adId,
-            long eventTimeMs,
-            long costMicros,
-            byte[] source,
-            int sourceOffset,
-            int sourceLength) {
-        rows.writeUnsigned(advertiserId);
-        rows.writeUnsigned(adId);
-        rows.writeUnsigned(eventTimeMs);
-        rows.writeUnsigned(costMicros);
-        rows.writeUnsigned(sourceLength + 1L);
-        rows.write(source, sourceOffset, Math.max(0, sourceLength));
+        this.offset = offset;
+        this.end = end;
+        bytes = rows;
+        block = new AttemptBlock(rows, offset);
     }
 
     public static byte[] pack(List<Attempt> attempts) {
-        ByteWriter rows = new ByteWriter(64);
-        for (Attempt attempt : attempts) {
-            String text = attempt.source();
-            byte[] source = text == null ? new byte[0] : text.getBytes(UTF_8);
-            append(
-                    rows,
-                    attempt.clickId().getBytes(US_ASCII),
-                    attempt.clickId().length(),
-                    attempt.advertiserId(),
-                    attempt.adId(),
-                    attempt.eventTimeMs(),
-                    attempt.costMicros(),
-                    source,
-                    text == null ? NO_SOURCE : source.length);
-        }
-        return rows.toArray();
+        AttemptPacker packer = new AttemptPacker(attempts.size());
+        attempts.forEach(packer::add);
+        return packer.finish();
+    }
+
+    /** Another cursor, before the first row. */
+    public AttemptRows again() {
+        return new AttemptRows(bytes, offset, end);
     }
 
     /** Moves to the next row, if there is one. */
     public boolean next() {
-        if (!reader.hasMore()) {
-            return false;
+        return nextRun(1) > 0;
+    }
+
+    /** Moves to the next rows, up to the end of their block, and tells how many they are: 0 only at the end. */
+    public int nextRun(int maxRows) {
+        if (nextRow == block.rows() && block.end() < end) {
+            block.open(block.end());
+            nextRow = 0;
         }
-        start = reader.position();
-        int fields = start + idLength();
-        if (fields > array().length - Varints.SCANNED_BYTES - Long.BYTES || !readAtOnce(fields)) {
-            readInTurn(fields);
+        row = nextRow;
+        nextRow += Math.min(maxRows, block.rows() - row);
+        return nextRow - row;
+    }
+
+    /** Moves to one row, of the block that has that {@link #blockStart}. */
+    public void moveTo(int blockStart, int rowInBlock) {
+        if (blockStart != block.start()) {
+            block.open(blockStart);
         }
-        return true;
-    }
-
-    /**
-     * Finds where the integers end before it reads any, so that the next row need not wait for each. It
-     * gives up if one of them is long.
-     */
-    private boolean readAtOnce(int at) {
-        byte[] bytes = array();
-        int ends = Varints.endsFrom(bytes, at);
-        int ad = Integer.numberOfTrailingZeros(ends) + 1;
-        ends &= ends - 1;
-        int time = Integer.numberOfTrailingZeros(ends) + 1;
-        ends &= ends - 1;
-        int cost = Integer.numberOfTrailingZeros(ends) + 1;
-        ends &= ends - 1;
-        int source = Integer.numberOfTrailingZeros(ends) + 1;
-        int longest = (ad - 1) | (time - ad - 1) | (cost - time - 1) | (source - cost - 1);
-        if (source > Varints.SCANNED_BYTES || longest >= Long.BYTES || bytes[at + source] < 0) {
-            return false;
-        }
-        advertiserId = Varints.valueAt(bytes, at);
-        adId = Varints.valueAt(bytes, at + ad);
-        eventTimeMs = Varints.valueAt(bytes, at + time);
-        costMicros = Varints.valueAt(bytes, at + cost);
-        sourceLength = bytes[at + source] - 1;
-        reader.seek(at + source + 1 + Math.max(0, sourceLength));
-        return true;
-    }
-
-    private void readInTurn(int at) {
-        reader.seek(at);
-        advertiserId = reader.readUnsigned();
-        adId = reader.readUnsigned();
-        eventTimeMs = reader.readUnsigned();
-        costMicros = reader.readUnsigned();
-        sourceLength = (int) reader.readUnsigned() - 1;
-        reader.seek(reader.position() + Math.max(0, sourceLength));
-    }
-
-    /** Makes {@link #next} read the row that starts at {@code offset}. */
-    public void seek(int offset) {
-        reader.seek(offset);
-    }
-
-    /** The size of the rows that {@link #next} has not read yet. */
-    public int remainingBytes() {
-        return reader.remaining();
+        row = rowInBlock;
+        nextRow = row + 1;
     }
 
     public byte[] array() {
-        return reader.array();
+        return bytes;
     }
 
-    /** Where the row, and so its packed id, starts. */
+    /** Where the first block starts. */
+    public int offset() {
+        return offset;
+    }
+
+    /** How many rows there are in all. */
+    public int count() {
+        int sum = 0;
+        for (AttemptRows all = again(); all.nextRun(AttemptBlock.MAX_ROWS) > 0; ) {
+            sum += all.block.rows();
+        }
+        return sum;
+    }
+
+    /** Of all the blocks. */
+    public int sizeBytes() {
+        return end - offset;
+    }
+
+    /**
+     * At least what all the rows take as {@link VarintRows}, and usually little more. Limits count this, since rows that are alike pack into
+     * next to nothing, and still cost memory and time.
+     */
+    public int plainBytes() {
+        int sum = 0;
+        for (AttemptRows all = again(); all.nextRun(AttemptBlock.MAX_ROWS) > 0; ) {
+            sum += all.block.plainBytes();
+        }
+        return sum;
+    }
+
+    public int blockStart() {
+        return block.start();
+    }
+
+    public int blockEnd() {
+        return block.end();
+    }
+
+    /** Where the packed id starts in {@link #array}. */
     public int start() {
-        return start;
-    }
-
-    public int end() {
-        return reader.position();
+        return block.idStart(row);
     }
 
     public int idLength() {
-        return ClickIds.packedLength(array(), start);
+        return ClickIds.packedLength(bytes, start());
     }
 
     public long advertiserId() {
-        return advertiserId;
+        return block.value(Field.ADVERTISER_ID.column, row);
     }
 
     public long adId() {
-        return adId;
+        return block.value(Field.AD_ID.column, row);
     }
 
     public long eventTimeMs() {
-        return eventTimeMs;
+        return block.value(Field.EVENT_TIME_MS.column, row);
     }
 
     public long costMicros() {
-        return costMicros;
+        return block.value(Field.COST_MICROS.column, row);
     }
 
-    /** The source is the last bytes of the row. */
-    public int sourceLength() {
-        return sourceLength;
+    public @Nullable String source() {
+        ByteWriter utf8 = new ByteWriter(0);
+        int length = block.readSource(row, utf8);
+        return length == NO_SOURCE ? null : new String(utf8.array(), 0, length, UTF_8);
     }
 
     public Attempt toAttempt() {
-        String source =
-                sourceLength == NO_SOURCE ? null : new String(array(), end() - sourceLength, sourceLength, UTF_8);
-        return new Attempt(ClickIds.unpack(array(), start), advertiserId, adId, eventTimeMs, costMicros, source);
+        return new Attempt(
+                ClickIds.unpack(bytes, start()), advertiserId(), adId(), eventTimeMs(), costMicros(), source());
+    }
+
+    /** Gives that field of each of the run's rows, from {@code at} on. */
+    public void read(Field field, long[] into, int at) {
+        block.readValues(field.column, row, nextRow - row, into, at);
+    }
+
+    /** The same for {@link #start}. */
+    public void readStarts(int[] into, int at) {
+        block.readIdStarts(row, nextRow - row, into, at);
+    }
+
+    /** Appends the run's sources as UTF-8, and gives each one's length or {@link #NO_SOURCE}. */
+    public void readSources(ByteWriter texts, int[] lengths) {
+        for (int each = row; each < nextRow; each++) {
+            lengths[each - row] = block.readSource(each, texts);
+        }
     }
 }

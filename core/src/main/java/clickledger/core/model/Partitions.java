@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.zip.CRC32C;
@@ -18,6 +19,16 @@ public final class Partitions {
 
     private static final long ADVERTISER_MULTIPLIER = 618_041;
 
+    private static final int UUID_BYTES = 16;
+
+    /**
+     * What each value of each of a UUID's bytes does to its key. Among texts of one length, a CRC changes by the exclusive or of what each
+     * changed character would do alone.
+     */
+    private static final int[] UUID_TERMS = uuidTerms();
+
+    private static final int ZERO_UUID_KEY = (int) keyOfClickId(new UUID(0, 0).toString());
+
     private Partitions() {}
 
     /** The partition is the id's CRC-32C modulo 512, and the CRC's other bits follow it. */
@@ -29,6 +40,39 @@ public final class Partitions {
 
     public static long keyOfClickId(String clickId) {
         return keyOfClickId(clickId.getBytes(US_ASCII), 0, clickId.length());
+    }
+
+    /** Of a {@link ClickIds packed id}, without making its text. */
+    public static long keyOfPackedId(byte[] packed, int offset) {
+        if (!ClickIds.isUuid(packed, offset)) {
+            return keyOfClickId(packed, offset + 1, ClickIds.packedLength(packed, offset) - 1);
+        }
+        return Integer.toUnsignedLong(ZERO_UUID_KEY
+                ^ termsOf(ClickIds.uuidHigh(packed, offset), Long.BYTES)
+                ^ termsOf(ClickIds.uuidLow(packed, offset), 0));
+    }
+
+    /** Bytes are counted from the UUID's lowest. */
+    private static int termsOf(long half, int firstByte) {
+        int terms = 0;
+        for (int i = 0; i < Long.BYTES; i++) {
+            terms ^= UUID_TERMS[((firstByte + i) << Byte.SIZE) + ((int) (half >>> (i * Byte.SIZE)) & 0xFF)];
+        }
+        return terms;
+    }
+
+    private static int[] uuidTerms() {
+        byte[] text = new byte[ClickIds.UUID_LENGTH];
+        long zero = keyOfClickId(text, 0, ClickIds.unpackUuid(0, 0, text, 0));
+        int[] terms = new int[UUID_BYTES << Byte.SIZE];
+        for (int i = 0; i < terms.length; i++) {
+            int place = i >>> Byte.SIZE;
+            long bits = (i & 0xFFL) << (place % Long.BYTES * Byte.SIZE);
+            boolean isLow = place < Long.BYTES;
+            int length = ClickIds.unpackUuid(isLow ? 0 : bits, isLow ? bits : 0, text, 0);
+            terms[i] = (int) (zero ^ keyOfClickId(text, 0, length));
+        }
+        return terms;
     }
 
     /** All advertisers of a partition have one key, since a seal compares each partition's sum with one ledger shard. */

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.VarintRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +38,7 @@ class ClickEntryTest {
     void writesKeepTheirBytes() {
         Writes writes = writes(new Boundaries(new int[] {0, 65_536}, true, false), new EntryDigest(-1, Long.MIN_VALUE));
 
-        byte[] bytes = ClickEntry.encode(writes, attempts);
+        byte[] bytes = ClickEntry.encode(writes, attempts, false);
 
         assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(VERSION_1.replace("\n", ""));
         assertThat(((ClickEntry) ClickEntry.decode(bytes)).writes())
@@ -53,7 +54,7 @@ class ClickEntryTest {
                 plain.boundaries(), plain.digest(), 1, true, plain.verdicts(), new long[0], plain.findings(), counts);
         attempts.writeByte(7);
 
-        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts)))
+        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts, true)))
                         .writes()
                         .summed())
                 .isEqualTo(counts);
@@ -64,13 +65,13 @@ class ClickEntryTest {
         Attempt attempt = new Attempt("c1", 17, 4211, 900, 250_000, "pub-88");
         byte[] rows = AttemptRows.pack(List.of(attempt));
         byte[] old = HexFormat.of()
-                .parseHex(OF_020.replace("\n", "") + HexFormat.of().formatHex(rows));
+                .parseHex(OF_020.replace("\n", "") + HexFormat.of().formatHex(VarintRows.of(new AttemptRows(rows))));
 
         byte[] migrated = Migration.entry(ShardId.click(0), old);
 
         attempts.write(rows, 0, rows.length);
         Writes expected = writes(new Boundaries(new int[0], false, true), EntryDigest.of(new AttemptRows(rows)));
-        assertThat(migrated).isEqualTo(ClickEntry.encode(expected, attempts));
+        assertThat(migrated).isEqualTo(ClickEntry.encode(expected, attempts, false));
         assertThat(Migration.entry(ShardId.click(0), migrated)).isEqualTo(migrated);
         AttemptRows read = ((ClickEntry) ClickEntry.decode(migrated)).attempts();
         assertThat(read.next()).isTrue();

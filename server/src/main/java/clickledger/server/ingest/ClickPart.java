@@ -1,5 +1,10 @@
 package clickledger.server.ingest;
 
+import static java.util.Objects.requireNonNullElseGet;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.model.AttemptPacker;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.ByteWriter;
@@ -9,61 +14,71 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.List;
 
-/** Attempts as packed rows. */
+/** A request's attempts for one shard. */
 final class ClickPart extends Part {
-    private static final int USUAL_ROW_BYTES = 32;
+    /** What the numbers of a usual row count for, as in {@link AttemptRows#plainBytes}. */
+    private static final int NUMBER_BYTES = 16;
 
-    /** The part's own buffer until it is joined, and then the message's, so that rows under way are held only once. */
-    private ByteWriter rows;
+    private static final ThreadLocal<@Nullable AttemptPacker> IDLE_PACKER = new ThreadLocal<>();
 
-    private int start;
+    /** Null once the part is packed, so that rows under way are held only once. */
+    private @Nullable ParsedClicks clicks;
 
-    ClickPart(int expectedBytes) {
-        super(expectedBytes / USUAL_ROW_BYTES);
-        rows = new ByteWriter(expectedBytes);
+    private @Nullable StoreAttempts message;
+    private int bytes;
+
+    ClickPart(ParsedClicks clicks, int expectedItems) {
+        super(expectedItems);
+        this.clicks = clicks;
     }
 
     static StoreAttempts join(List<ClickPart> parts) {
-        int bytes = 0;
+        AttemptPacker packer = requireNonNullElseGet(IDLE_PACKER.get(), AttemptPacker::new);
+        // A packer that fails halfway must not give its rows to the next message.
+        IDLE_PACKER.set(null);
+        long sum = 0;
+        long indexedSum = 0;
         int count = 0;
         for (ClickPart part : parts) {
-            bytes += part.bytes();
-            count += part.items();
+            ParsedClicks clicks = requireNonNull(part.clicks);
+            for (int item = 0; item < part.items(); item++, count++) {
+                long digest = clicks.packInto(packer, part.indexOf(item));
+                sum += digest;
+                indexedSum += count * digest;
+            }
         }
-        ByteWriter joined = new ByteWriter(bytes);
+        StoreAttempts message = new StoreAttempts(packer.finish(), count, new EntryDigest(sum, indexedSum));
+        IDLE_PACKER.set(packer);
         for (ClickPart part : parts) {
-            part.moveTo(joined);
+            part.clicks = null;
+            part.message = message;
         }
-        return new StoreAttempts(joined.array(), count);
+        return message;
     }
 
-    /** Where to append the row of the item with that index. */
-    ByteWriter rowsFor(int index) {
+    /** Takes the click that has that index among the request's. */
+    void add(int index, int textBytes) {
         addIndex(index);
-        return rows;
-    }
-
-    private void moveTo(ByteWriter joined) {
-        start = joined.size();
-        joined.write(rows.array(), 0, rows.size());
-        rows = joined;
+        bytes += NUMBER_BYTES + textBytes;
     }
 
     @Override
     int bytes() {
-        return rows.size();
+        return bytes;
     }
 
     @Override
     void explain(Stored stored, int first, List<ItemResult> results) {
-        AttemptRows row = new AttemptRows(rows.array(), start, rows.size());
-        int rowsRead = 0;
+        AttemptRows row = null;
+ int rowsRead = 0;
         for (int item = 0; item < items(); item++) {
             ItemStatus status = stored.status(first + item);
             if (status == ItemStatus.TOO_OLD || status == ItemStatus.IN_FUTURE) {
-                for (; rowsRead <= item; rowsRead++) {
-                    row.next();
+                row = row == null ? new AttemptRows(requireNonNull(message).rows()) : row;
+                while (rowsRead < first + item) {
+                    rowsRead += row.nextRun(first + item - rowsRead);
                 }
+                rowsRead += row.nextRun(1);
                 results.add(ItemResult.untimely(indexOf(item), row.eventTimeMs(), stored.stampMs()));
             } else if (status == ItemStatus.EARLY) {
                 // An earlier try, whose answer was lost, may have stored it.

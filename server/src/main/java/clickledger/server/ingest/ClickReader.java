@@ -1,12 +1,15 @@
 package clickledger.server.ingest;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Partitions;
 import java.util.List;
 
-/** Reads clicks straight into packed rows, with no object for each. */
+/** Reads clicks into {@link ParsedClicks}, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {
     private static final FieldNames FIELDS = new FieldNames(
             List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
@@ -18,7 +21,13 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int SOURCE = 5;
     private static final int MAX_SOURCE_CHARACTERS = 128;
 
+    /** A little less than a click with a UUID and no source takes. */
+    private static final int USUAL_JSON_BYTES = 128;
+
+    private static final int SPARE_ITEMS = 8;
+
     private final String currency;
+    private @Nullable ParsedClicks clicks;
     private final Text clickId = new Text();
     private final Text source = new Text();
     private long advertiserId;
@@ -51,22 +60,22 @@ final class ClickReader extends ItemReader<ClickPart> {
     }
 
     @Override
-    ClickPart newPart(int expectedBytes) {
-        return new ClickPart(expectedBytes);
+    ClickPart newPart(int bodyBytes, int shards) {
+        int expected = Math.min(ParsedBatch.MAX_ITEMS, bodyBytes / USUAL_JSON_BYTES + 1);
+        if (clicks == null) {
+            clicks = new ParsedClicks(expected);
+        }
+        return new ClickPart(clicks, expected / shards + SPARE_ITEMS);
     }
 
     @Override
     void addTo(ClickPart part, int index) {
-        ByteWriter rows = part.rowsFor(index);
-        ClickIds.pack(clickId.array(), clickId.offset(), clickId.length(), rows);
-        AttemptRows.appendAfterId(
-                rows,
-                advertiserId,
-                adId,
-                eventTimeMs,
-                costMicros,
-                source.array(),
-                source.offset(),
-                has(SOURCE) ? source.length() : AttemptRows.NO_SOURCE);
+        if (!has(SOURCE)) {
+            source.set(clickId.array(), 0, AttemptRows.NO_SOURCE);
+        }
+        long digest = EntryDigest.ofId(clickId.array(), clickId.offset(), clickId.length())
+                + EntryDigest.ofNumbers(advertiserId, adId, eventTimeMs, costMicros)
+                + EntryDigest.ofSource(source.array(), source.offset(), source.length());
+        part.add(index, requireNonNull(clicks).put(index, clickId, advertiserId, adId, eventTimeMs, costMicros, source, digest));
     }
 }

@@ -1,5 +1,10 @@
 package clickledger.server.ingest;
 
+import clickledger.core.clicks.Stored;
+import clickledger.core.replica.Request;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import clickledger.core.io.FormatGate;
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
@@ -63,10 +68,11 @@ public final class Gateway {
         }
     }
 
-    public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
+    public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics, Predicate<FormatGate> allows) {
         currency = spec.currency();
         ShardMap map = spec.initialMap();
-        clicks = new ClickLanes(() -> new Intake<>(map, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false));
+        Function<List<ClickPart>, Request<Stored>> join = parts -> allows.test(FormatGate.COLUMNS) ? ClickPart.join(parts) : ClickPart.join(parts).asVarintRows();
+ clicks = new ClickLanes(() -> new Intake<>(map, shards, join, USUAL_CLICKS_PER_SHARD, false));
         verdicts = new Intake<>(map, shards, VerdictPart::join, USUAL_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);

@@ -28,7 +28,8 @@ abstract class ItemReader<P extends Part> {
     /** The routing key of the item that was read last. */
     abstract long key();
 
-    abstract P newPart(int expectedBytes);
+    /** For one of so many shards, among which a body of that size is divided. */
+ abstract P newPart(int bodyBytes, int shards);
 
     /** Adds the item that was read last. */
     abstract void addTo(P part, int index);

@@ -14,15 +14,11 @@ final class ParsedBatch<P extends Part> {
     static final int MAX_ITEMS = 10_000;
     /** More than the most clicks can take, so only long verdicts are ever split. */
     private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);
-    /** A packed row is about a quarter of its JSON. */
-    private static final int JSON_BYTES_PER_ROW_BYTE = 3;
-
-    private static final int MAX_EXPECTED_BYTES = 64 << 10;
-    private static final int SPARE_BYTES = 64;
+    
 
     private final ItemReader<P> reader;
     private final ShardMap map;
-    private final int expectedPartBytes;
+    private final int bodyBytes;
     private final List<@Nullable P> openParts;
     private final List<Routed<P>> parts = new ArrayList<>();
     private final List<ItemResult> invalid = new ArrayList<>();
@@ -39,7 +35,7 @@ final class ParsedBatch<P extends Part> {
         this.map = map;
         int shards = map.clickShards().size();
         this.reader = reader;
-        expectedPartBytes = Math.min(MAX_EXPECTED_BYTES, bodyBytes / JSON_BYTES_PER_ROW_BYTE / shards) + SPARE_BYTES;
+        this.bodyBytes = bodyBytes;
         openParts = new ArrayList<>(Collections.nCopies(shards, null));
     }
 
@@ -83,7 +79,7 @@ final class ParsedBatch<P extends Part> {
         P part = openParts.get(shard);
         if (part == null || part.bytes() > FULL_PART_BYTES) {
             P full = part;
-            part = reader.newPart(expectedPartBytes);
+            part = reader.newPart(bodyBytes, openParts.size());
             openParts.set(shard, part);
             parts.add(new Routed<>(shard, part, full));
         }

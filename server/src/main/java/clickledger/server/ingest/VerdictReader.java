@@ -117,7 +117,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     }
 
     @Override
-    VerdictPart newPart(int expectedBytes) {
+    VerdictPart newPart(int bodyBytes, int shards) {
         return new VerdictPart();
     }
 

@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import clickledger.core.model.AttemptRows.Field;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
@@ -43,6 +45,12 @@ final class AttemptTable {
         private final IntegerWriter costsMicros;
         private final TextWriter sources;
 
+        /** Where a run's ids start, and then how long its sources are. */
+        private final int[] places = new int[ParquetLayout.PAGE_ROWS];
+
+        /** A run's sources, behind a spare word that lets the first be hashed as quickly as the others. */
+        private final ByteWriter texts = new ByteWriter(0);
+
         Writer(ParquetWriter out) {
             this.out = out;
             positions = out.integers(POSITION);
@@ -55,20 +63,43 @@ final class AttemptTable {
             sources = out.texts(SOURCE);
         }
 
-        void write(long position, long stampMs, AttemptRows row) {
-            positions.add(position);
-            stampsMs.add(stampMs);
-            clickIds.addPacked(row.array(), row.start());
-            advertiserIds.add(row.advertiserId());
-            adIds.add(row.adId());
-            eventTimesMs.add(row.eventTimeMs());
-            costsMicros.add(row.costMicros());
-            if (row.sourceLength() == AttemptRows.NO_SOURCE) {
-                sources.addNull();
-            } else {
-                sources.add(row.array(), row.end() - row.sourceLength(), row.sourceLength());
+        /** Writes all the rows that the cursor has left. */
+        void writeAll(long firstPosition, long stampMs, AttemptRows rows) {
+            long position = firstPosition;
+            for (int run = rows.nextRun(out.roomInPages()); run > 0; run = rows.nextRun(out.roomInPages())) {
+                writeRun(position, stampMs, rows, run);
+                position += run;
             }
-            out.endRow();
+        }
+
+        /** Writes the run on which the cursor stands. */
+        void writeRun(long firstPosition, long stampMs, AttemptRows run, int rows) {
+            positions.addSeries(firstPosition, 1, rows);
+            stampsMs.addSeries(stampMs, 0, rows);
+            advertiserIds.addRun(run, Field.ADVERTISER_ID, rows);
+            adIds.addRun(run, Field.AD_ID, rows);
+            eventTimesMs.addRun(run, Field.EVENT_TIME_MS, rows);
+            costsMicros.addRun(run, Field.COST_MICROS, rows);
+            run.readStarts(places, 0);
+            for (int row = 0; row < rows; row++) {
+                clickIds.addPacked(run.array(), places[row]);
+            }
+            writeSources(run, rows);
+            out.endRows(rows);
+        }
+
+        private void writeSources(AttemptRows run, int rows) {
+            texts.truncate(0);
+            int at = texts.extend(Long.BYTES) + Long.BYTES;
+            run.readSources(texts, places);
+            for (int row = 0; row < rows; row++) {
+                if (places[row] == AttemptRows.NO_SOURCE) {
+                    sources.addNull();
+                } else {
+                    sources.add(texts.array(), at, places[row]);
+                    at += places[row];
+                }
+            }
         }
     }
 

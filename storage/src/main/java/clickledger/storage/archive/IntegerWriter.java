@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import clickledger.core.model.AttemptRows;
 import clickledger.core.io.ByteWriter;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
@@ -18,6 +19,18 @@ final class IntegerWriter extends ColumnWriter {
 
     void add(long value) {
         numbers[count++] = value;
+    }
+
+    void addSeries(long first, int step, int rows) {
+        for (int row = 0; row < rows; row++) {
+            numbers[count + row] = first + (long) row * step;
+        }
+        count += rows;
+    }
+
+    void addRun(AttemptRows run, AttemptRows.Field field, int rows) {
+        run.read(field, numbers, count);
+        count += rows;
     }
 
     void addOrNull(@Nullable Long value) {

@@ -57,7 +57,12 @@ public final class ParquetArchive implements ArchiveFormat {
     private record Splitter(AttemptTable.Writer attempts, ParquetWriter verdicts) implements RawSegment.Visitor {
         @Override
         public void attempt(long position, long stampMs, AttemptRows row) {
-            attempts.write(position, stampMs, row);
+            attempts.writeRun(position, stampMs, row, 1);
+        }
+
+        @Override
+        public void attempts(long firstPosition, long stampMs, AttemptRows rows) {
+            attempts.writeAll(firstPosition, stampMs, rows);
         }
 
         @Override

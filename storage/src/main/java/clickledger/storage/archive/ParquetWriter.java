@@ -42,7 +42,7 @@ final class ParquetWriter implements AutoCloseable {
         append(ParquetLayout.magic());
     }
 
-    /** Add one value to each column, then call {@link #endRow}. */
+    /** Add as many values to each column, then call {@link #endRows}. */
     IntegerWriter integers(int column) {
         return (IntegerWriter) columns[column];
     }
@@ -59,8 +59,14 @@ final class ParquetWriter implements AutoCloseable {
         return column < columns.length;
     }
 
-    void endRow() {
-        if ((++rows & (shortestPageRows - 1)) == 0) {
+    /** How many rows may be added before the next {@link #endRows}. */
+    int roomInPages() {
+        return shortestPageRows - (rows & (shortestPageRows - 1));
+    }
+
+    void endRows(int added) {
+        rows += added;
+        if ((rows & (shortestPageRows - 1)) == 0) {
             endPages(false);
             if (rows % ParquetLayout.GROUP_ROWS == 0) {
                 endGroup(ParquetLayout.GROUP_ROWS);

@@ -49,7 +49,7 @@ final class VerdictTable {
             out.texts(PUBLIC_REASON).add(verdict.publicReason());
             out.integers(RULES_VERSION).add(verdict.rulesVersion());
         }
-        out.endRow();
+        out.endRows(1);
     }
 
     static VerdictRow read(ParquetReader in, int row) {

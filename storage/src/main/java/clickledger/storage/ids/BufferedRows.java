@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import java.util.function.IntPredicate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.RawSegment;
@@ -17,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * The rows that a {@link SegmentBuffer} held at one moment. Rows are only appended, so any thread may read them while
  * more are written.
  *
- * @param bytes each row at its offset, as {@link AttemptRows} or {@link VerdictRows}
+ * @param bytes blocks of {@link AttemptRows}, and {@link VerdictRows}
+ * @param offsets of each attempt's packed id, and of each verdict
  * @param runs how many runs of rows with one stamp there are
  */
 record BufferedRows(
-        SegmentInfo info, byte[] bytes, int[] offsets, RowMarks marks, int[] runFirstRows, long[] runStampsMs, int runs)
+        SegmentInfo info, byte[] bytes, int[] offsets, BlockIndex.View blocks, RowMarks marks, int[] runFirstRows, long[] runStampsMs, int runs)
         implements RawSegment {
 
     boolean isVerdict(int row) {
@@ -35,9 +37,7 @@ record BufferedRows(
 
     /** A cursor that stands on the attempt. */
     AttemptRows attemptAt(int row) {
-        AttemptRows cursor = new AttemptRows(bytes, offsets[row], bytes.length);
-        cursor.next();
-        return cursor;
+        return blocks.moveTo(row, new AttemptRows(bytes));
     }
 
     StoredAttempt storedAt(int row) {
@@ -45,24 +45,15 @@ record BufferedRows(
                 info.firstPosition() + row, stampAt(row), attemptAt(row).toAttempt(), decisionAt(row));
     }
 
-    /** Whether the row is a valid attempt that the filter wants. {@code source} is the filter's, as UTF-8. */
-    boolean matches(int row, ClickFilter filter, byte @Nullable [] source) {
-        if (isVerdict(row) || decisionAt(row) == Decision.INVALID) {
-            return false;
-        }
-        AttemptRows attempt = attemptAt(row);
-        return filter.matchesTime(attempt.eventTimeMs())
+    /** Tells whether a row is a valid attempt that the filter wants. For one thread. */
+    IntPredicate matcher(ClickFilter filter) {
+        AttemptRows attempt = new AttemptRows(bytes);
+        return row -> !isVerdict(row)
+                && decisionAt(row) != Decision.INVALID
+                && filter.matchesTime(blocks.moveTo(row, attempt).eventTimeMs())
                 && filter.matchesAdvertiser(attempt.advertiserId())
                 && filter.matchesAd(attempt.adId())
-                && (source == null
-                        || (attempt.sourceLength() == source.length
-                                && Arrays.equals(
-                                        source,
-                                        0,
-                                        source.length,
-                                        bytes,
-                                        attempt.end() - source.length,
-                                        attempt.end())));
+                && (filter.source() == null || filter.source().equals(attempt.source()));
     }
 
     Decision decisionAt(int row) {
@@ -81,16 +72,15 @@ record BufferedRows(
     @Override
     public void scan(Visitor visitor) {
         AttemptRows cursor = new AttemptRows(bytes);
-        for (int run = 0; run < runs; run++) {
-            int end = run + 1 < runs ? runFirstRows[run + 1] : marks.count();
-            for (int row = runFirstRows[run]; row < end; row++) {
-                if (isVerdict(row)) {
-                    visitor.verdict(info.firstPosition() + row, runStampsMs[run], verdictAt(row));
-                } else {
-                    cursor.seek(offsets[row]);
-                    cursor.next();
-                    visitor.attempt(info.firstPosition() + row, runStampsMs[run], cursor);
-                }
+        for (int row = 0; row < marks.count(); ) {
+            if (isVerdict(row)) {
+                visitor.verdict(info.firstPosition() + row, stampAt(row), verdictAt(row));
+                row++;
+            } else {
+                blocks.moveTo(row, cursor);
+                AttemptRows block = new AttemptRows(bytes, cursor.blockStart(), cursor.blockEnd());
+                visitor.attempts(info.firstPosition() + row, stampAt(row), block);
+                row += block.count();
             }
         }
     }

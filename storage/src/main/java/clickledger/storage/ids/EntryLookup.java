@@ -38,6 +38,8 @@ final class EntryLookup implements IdIndex.Lookup {
     private final IntArrayList previous = new IntArrayList();
     private final IntArrayList outlived = new IntArrayList();
     private byte[] bytes = {};
+ private AttemptRows entry = new AttemptRows(bytes);
+ private final BlockIndex blocks = new BlockIndex();
     private long stampMs;
 
     EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
@@ -47,7 +49,8 @@ final class EntryLookup implements IdIndex.Lookup {
     }
 
     EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
-        bytes = attempts.array();
+        entry = attempts;
+ bytes = attempts.array();
         stampMs = entryStampMs;
         count = 0;
         int packedBytes = 0;
@@ -55,14 +58,15 @@ final class EntryLookup implements IdIndex.Lookup {
             count += ((IdProbe) probe).ids.count();
             packedBytes += ((IdProbe) probe).packedBytes;
         }
-        if (packedBytes != attempts.remainingBytes()) {
+        if (packedBytes != attempts.sizeBytes()) {
             throw new IllegalArgumentException("the probes are of other attempts");
         }
-        duplicates.clear();
+        blocks.clear();
+ duplicates.clear();
         previous.clear();
         outlived.clear();
         if (count > 0) {
-            layOut(probes, attempts.end());
+            layOut(probes, attempts.offset());
             lookUp(probes);
         }
         return this;
@@ -79,9 +83,10 @@ final class EntryLookup implements IdIndex.Lookup {
         long idHash = hash.of(id, 0);
         int place = count == 0 ? RowTable.NO_ROW : placeOf(idHash, id);
         if (place != RowTable.NO_ROW && clicks[place] != STORED) {
-            AttemptRows click = new AttemptRows(bytes, offsets[clicks[place]], bytes.length);
-            click.next();
-            return KnownClick.of(click, stampMs);
+            if (blocks.isEmpty()) {
+ blocks.add(entry, 0, 0);
+ }
+ return KnownClick.of(blocks.view().moveTo(clicks[place], entry.again()), stampMs);
         }
         return finder.clickOf(idHash, id, stampMs, filed);
     }
@@ -106,7 +111,7 @@ final class EntryLookup implements IdIndex.Lookup {
             IdBatch ids = probe.ids;
             finder.finish(probe);
             for (int index = 0; index < ids.count(); index++, place++) {
-                offsets[place] = start + ids.offsets()[index] - ids.offsets()[0];
+                offsets[place] = start + ids.offsets()[index] - probe.packedOffset;
                 clicks[place] = place;
                 marks[place] = RowMarks.ofAttempt(ids.hashes()[index], probe.eventTimesMs[index], stampMs);
             }

@@ -78,7 +78,7 @@ final class IdFinder {
                     ? clickFrom(segments.open().number(), hash, id)
                     : null;
         }
-        IdProbe probe = new IdProbe(new IdBatch(id, new int[1], new long[] {hash}, 1), new long[1], id.length);
+        IdProbe probe = new IdProbe(new IdBatch(id, new int[1], new long[] {hash}, 1), new long[1], 0, id.length);
         probe.endSegment = filed == null ? 0 : filed.segment() + 1;
         finish(probe);
         IdProbe.Found latest = probe.latest(0);

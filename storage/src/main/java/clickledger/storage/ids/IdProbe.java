@@ -23,11 +23,13 @@ final class IdProbe implements IdIndex.Probe {
 
     static final long UNREAD_STAMP = Long.MIN_VALUE;
 
-    /** Rows of UUIDs take a little more. */
-    private static final int USUAL_ROW_BYTES = 36;
+    
 
     final IdBatch ids;
     final long[] eventTimesMs;
+    
+    // Where the attempts lie in the ids' array.
+    final int packedOffset;
     final int packedBytes;
 
     /** What is still to be read before {@link #latest} holds. */
@@ -37,7 +39,8 @@ final class IdProbe implements IdIndex.Probe {
 
     private final @Nullable Found[] latest;
 
-    IdProbe(IdBatch ids, long[] eventTimesMs, int packedBytes) {
+    IdProbe(IdBatch ids, long[] eventTimesMs, int packedOffset, int packedBytes) {
+ this.packedOffset = packedOffset;
         this.ids = ids;
         this.eventTimesMs = eventTimesMs;
         this.packedBytes = packedBytes;
@@ -45,23 +48,19 @@ final class IdProbe implements IdIndex.Probe {
     }
 
     static IdProbe of(AttemptRows attempts, IdHash hash) {
-        int packedBytes = attempts.remainingBytes();
-        int[] offsets = new int[packedBytes / USUAL_ROW_BYTES];
-        long[] eventTimesMs = new long[offsets.length];
-        int count = 0;
-        for (; attempts.next(); count++) {
-            if (count == offsets.length) {
-                offsets = IntArrays.grow(offsets, count + 1);
-                eventTimesMs = LongArrays.ensureCapacity(eventTimesMs, offsets.length);
-            }
-            offsets[count] = attempts.start();
-            eventTimesMs[count] = attempts.eventTimeMs();
+        int count = attempts.count();
+        int[] offsets = new int[count];
+        long[] eventTimesMs = new long[count];
+        for (int place = 0, run; place < count; place += run) {
+            run = attempts.nextRun(count);
+            attempts.readStarts(offsets, place);
+            attempts.read(AttemptRows.Field.EVENT_TIME_MS, eventTimesMs, place);
         }
         long[] hashes = new long[count];
         for (int place = 0; place < count; place++) {
             hashes[place] = hash.of(attempts.array(), offsets[place]);
         }
-        return new IdProbe(new IdBatch(attempts.array(), offsets, hashes, count), eventTimesMs, packedBytes);
+        return new IdProbe(new IdBatch(attempts.array(), offsets, hashes, count), eventTimesMs, attempts.offset(), attempts.sizeBytes());
     }
 
     @Override

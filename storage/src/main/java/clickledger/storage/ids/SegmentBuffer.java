@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.model.AttemptRows;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.ids.Repeats;
@@ -31,6 +32,10 @@ final class SegmentBuffer {
     private long[] marks;
     private int rows;
     private int verdicts;
+    private final BlockIndex blocks = new BlockIndex();
+
+    /** By how much the attempts are smaller than their {@link AttemptRows#plainBytes}. */
+    private int savedBytes;
 
     // The runs of rows that share a stamp.
     private final IntArrayList runFirstRows = new IntArrayList();
@@ -65,13 +70,20 @@ final class SegmentBuffer {
         return new SegmentBuffer(number + 1, nextPosition(), rows + rows / 8, bytes.size() + bytes.size() / 8);
     }
 
+    /** Copies an entry's attempts, which must then all be appended, and tells how far they have moved from their own array. */
+    int appendBlocks(AttemptRows attempts) {
+        int shift = bytes.size() - attempts.offset();
+        blocks.add(attempts, rows, shift);
+        bytes.write(attempts.array(), attempts.offset(), attempts.sizeBytes());
+        savedBytes += Math.max(0, attempts.plainBytes() - attempts.sizeBytes());
+        return shift;
+    }
+
     /** Takes each valid attempt for a click, until {@link #markDuplicate} says otherwise. */
-    void appendAttempts(AttemptColumns attempts, IdHash hash, long stampMs) {
+    void appendAttempts(AttemptColumns attempts, int shift, IdHash hash, long stampMs) {
         int count = attempts.size();
         int first = addRows(count, stampMs);
         byte[] packed = attempts.array();
-        int shift = bytes.size() - attempts.start(0);
-        bytes.write(packed, attempts.start(0), attempts.end(count - 1) - attempts.start(0));
         int valid = 0;
         for (int row = 0; row < count; row++) {
             long mark = RowMarks.ofAttempt(hash.of(packed, attempts.start(row)), attempts.eventTimeMs(row), stampMs);
@@ -176,8 +188,8 @@ final class SegmentBuffer {
         return rows;
     }
 
-    int sizeBytes() {
-        return bytes.size();
+    /** As limits count it. */
+ int sizeBytes() { return bytes.size() + savedBytes;
     }
 
     /** How many entries the segment adds to the fingerprint table, less those that it takes out. */
@@ -190,7 +202,7 @@ final class SegmentBuffer {
     }
 
     long memoryBytes() {
-        return bytes.array().length
+        return bytes.array().length + blocks.memoryBytes()
                 + (long) Integer.BYTES * (offsets.length + 3L * duplicateRows.size())
                 + (long) Long.BYTES * marks.length
                 + (latest == null ? 0 : latest.memoryBytes());
@@ -206,8 +218,7 @@ final class SegmentBuffer {
         return new BufferedRows(
                 info(),
                 bytes.array(),
-                offsets,
-                marks(),
+                offsets, blocks.view(), marks(),
                 runFirstRows.elements(),
                 runStampsMs.elements(),
                 runFirstRows.size());

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.ids.ArchivedRows;
@@ -137,8 +138,8 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         if (rows == null) {
             return archivedAttempts(filter, stretch);
         }
-        byte[] source = filter.source() == null ? null : filter.source().getBytes(UTF_8);
-        return scan(stretch, (_, row) -> rows.matches(row, filter, source) ? rows.storedAt(row) : null);
+        IntPredicate matches = rows.matcher(filter);
+        return scan(stretch, (_, row) -> matches.test(row) ? rows.storedAt(row) : null);
     }
 
     private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Stretch stretch) {

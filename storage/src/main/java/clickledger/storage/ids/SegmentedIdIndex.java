@@ -140,9 +140,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public Lookup lookUp(AttemptRows attempts, long stampMs) {
-        AttemptRows same =
-                new AttemptRows(attempts.array(), attempts.end(), attempts.end() + attempts.remainingBytes());
-        return lookUp(attempts, same.remainingBytes() == 0 ? List.of() : List.of(probe(same)), stampMs);
+        return lookUp(attempts, attempts.sizeBytes() == 0 ? List.of() : List.of(probe(attempts.again())), stampMs);
     }
 
     @Override
@@ -167,8 +165,9 @@ public final class SegmentedIdIndex implements IdIndex {
             AttemptRows attempts, long stampMs, Repeats repeats, BiConsumer<AttemptColumns, int[]> parsed) {
         SegmentBuffer open = segments.open();
         LoggedRepeats logged = new LoggedRepeats(repeats, open, segments.firstLive(), stampMs);
-        while (rows.fill(attempts)) {
-            open.appendAttempts(rows, hash, stampMs);
+        int shift = open.appendBlocks(attempts);
+ while (rows.fill(attempts)) {
+ open.appendAttempts(rows, shift, hash, stampMs);
             parsed.accept(rows, logged.markDuplicates(rows.size()));
         }
         logged.finish();

@@ -38,9 +38,9 @@ final class ArchiveBenchmark {
         @Override
         public void scan(Visitor visitor) {
             AttemptRows cursor = new AttemptRows(bytes);
-            for (int row = 0; cursor.next(); row++) {
-                visitor.attempt(row, stampMs(row), cursor);
-            }
+            for (int row = 0, run = cursor.nextRun(ROWS); run > 0; row += run, run = cursor.nextRun(ROWS)) {
+ visitor.attempts(row, stampMs(row), new AttemptRows(bytes, cursor.blockStart(), cursor.blockEnd()));
+ }
         }
     }
 
@@ -105,7 +105,7 @@ final class ArchiveBenchmark {
     }
 
     private static long stampMs(int row) {
-        return 1_799_150_400_000L + row / 800 * 10L;
+        return 1_799_150_400_000L + row / 768 * 10L;
     }
 
     /** 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */

@@ -1,5 +1,7 @@
 package clickledger.storage.clicks;
 
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.coldClicks;
 import static clickledger.storage.clicks.Samples.voidOf;
@@ -188,7 +190,7 @@ class LoggedBoundariesTest {
         return header.id().equals("click.log.writes") && entry[header.sizeBytes() + Integer.BYTES] == 1;
     }
 
-    /** Leaves out what 0.2.0 didn't log: the boundaries and the digest. */
+    /** Leaves out what 0.2.0 didn't log: the boundaries and the digest. Its attempts were rows. */
     private static byte[] as020(byte[] entry) {
         Header header = Header.read(entry, 0);
         byte[] body = Arrays.copyOfRange(entry, header.sizeBytes(), entry.length);
@@ -201,7 +203,9 @@ class LoggedBoundariesTest {
         added.readSigned();
         added.readSigned();
         int recordBytes = ByteBuffer.wrap(body).getInt() + Integer.BYTES - added.position();
-        return oldEntry('w', recordBytes, Arrays.copyOfRange(body, added.position(), body.length));
+        int recordEnd = added.position() + recordBytes;
+        byte[] rows = VarintRows.of(new AttemptRows(body, recordEnd, body.length));
+        return oldEntry('w', recordBytes, ByteBuffer.allocate(recordBytes + rows.length).put(body, added.position(), recordBytes).put(rows).array());
     }
 
     private static byte[] oldEntry(char kind, int recordBytes, byte[] rest) {

@@ -1,5 +1,7 @@
 package clickledger.storage.ids;
 
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptPacker;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.io.ByteWriter;
@@ -39,8 +41,8 @@ final class BenchmarkTraffic {
     private final Shape shape;
     private final long horizonIds;
     private final SplittableRandom random = new SplittableRandom(1);
-    private final byte[][] sources = new byte[SOURCES][];
-    private final ByteWriter rows = new ByteWriter(1 << 16);
+    private final AttemptPacker packer = new AttemptPacker();
+    private byte[] rows = {};
     private final IntArrayList retries = new IntArrayList();
     private long ids;
     private long replayed;
@@ -49,13 +51,10 @@ final class BenchmarkTraffic {
     BenchmarkTraffic(Shape shape, long horizonIds) {
         this.shape = shape;
         this.horizonIds = horizonIds;
-        for (int i = 0; i < SOURCES; i++) {
-            sources[i] = ("pub-" + i).getBytes(US_ASCII);
-        }
+        
     }
 
     void nextBatch(Mix mix) {
-        rows.truncate(0);
         retries.clear();
         stampMs = stampOf(ids);
         for (int row = 0; row < BATCH_ROWS; row++) {
@@ -74,11 +73,12 @@ final class BenchmarkTraffic {
                 retries.add(row);
             }
             append(id);
-        }
+ }
+ rows = packer.finish();
     }
 
     AttemptRows rows() {
-        return new AttemptRows(rows.array(), 0, rows.size());
+        return new AttemptRows(rows);
     }
 
     int[] retries() {
@@ -102,17 +102,13 @@ final class BenchmarkTraffic {
             case SAME -> "c1";
         };
         long ageMs = fields.nextInt(20) == 0 ? fields.nextLong(6 * 3_600_000L) : fields.nextLong(2000);
-        byte[] source = sources[(int) Math.pow(SOURCES, fields.nextDouble()) - 1];
-        AttemptRows.append(
-                rows,
-                text.getBytes(US_ASCII),
-                text.length(),
+        String source = "pub-" + ((int) Math.pow(SOURCES, fields.nextDouble()) - 1);
+ packer.add(new Attempt(text,
                 1 + fields.nextInt(400_000),
                 1 + fields.nextInt(3_000_000),
                 stampMs - ageMs,
                 50_000 + fields.nextInt(2_000_000),
-                source,
-                source.length);
+                source));
     }
 
     private long stampOf(long id) {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.io.ByteWriter;
 import static clickledger.core.clicks.archive.RowsDigest.code;
 import static clickledger.core.clicks.archive.RowsDigest.ofValue;
 
@@ -21,27 +22,42 @@ public record EntryDigest(long sum, long indexedSum) {
     private static final long COST = code("cost_micros");
     private static final long SOURCE = code("source");
 
+    public static final EntryDigest NONE = new EntryDigest(0, 0);
+
+    /** For rows that come with no digest, or with one in doubt. A gateway makes it while it has the texts. */
     public static EntryDigest of(AttemptRows row) {
-        UuidDigests uuids = new UuidDigests(CLICK_ID, row.remainingBytes() / (2 * Long.BYTES));
-        byte[] bytes = row.array();
+        byte[] id = new byte[ClickIds.MAX_LENGTH];
+        ByteWriter source = new ByteWriter(ClickIds.MAX_LENGTH);
+        int[] sourceLength = new int[1];
         long sum = 0;
         long indexedSum = 0;
         for (long index = 0; row.next(); index++) {
-            long digest = ofValue(ADVERTISER, row.advertiserId())
-                    + ofValue(AD, row.adId())
-                    + ofValue(EVENT_TIME, row.eventTimeMs())
-                    + ofValue(COST, row.costMicros());
-            if (ClickIds.isUuid(bytes, row.start())) {
-                uuids.add(index, ClickIds.uuidHigh(bytes, row.start()), ClickIds.uuidLow(bytes, row.start()));
-            } else {
-                digest += ofValue(CLICK_ID, code(bytes, row.start() + 1, row.idLength() - 1));
-            }
-            if (row.sourceLength() != AttemptRows.NO_SOURCE) {
-                digest += ofValue(SOURCE, code(bytes, row.end() - row.sourceLength(), row.sourceLength()));
-            }
+            source.truncate(0);
+            row.readSources(source, sourceLength);
+            long digest = ofId(id, 0, ClickIds.unpack(row.array(), row.start(), id, 0))
+                    + ofNumbers(row.advertiserId(), row.adId(), row.eventTimeMs(), row.costMicros())
+                    + ofSource(source.array(), 0, sourceLength[0]);
             sum += digest;
             indexedSum += index * digest;
         }
-        return uuids.plus(sum, indexedSum);
+        return new EntryDigest(sum, indexedSum);
+    }
+
+    /** A row's digest is the sum of this, {@link #ofNumbers} and {@link #ofSource}. */
+    public static long ofId(byte[] text, int offset, int length) {
+        return ofValue(CLICK_ID, code(text, offset, length));
+    }
+
+    public static long ofNumbers(long advertiserId, long adId, long eventTimeMs, long costMicros) {
+        return ofValue(ADVERTISER, advertiserId) + ofValue(AD, adId) + ofValue(EVENT_TIME, eventTimeMs) + ofValue(COST, costMicros);
+    }
+
+    public static long ofSource(byte[] utf8, int offset, int length) {
+        return length == AttemptRows.NO_SOURCE ? 0 : ofValue(SOURCE, code(utf8, offset, length));
+    }
+
+    /** Of these attempts, which are {@code rows} many, and then the others. */
+    public EntryDigest followedBy(EntryDigest others, int rows) {
+        return new EntryDigest(sum + others.sum, indexedSum + others.indexedSum + rows * others.sum);
     }
 }

@@ -10,6 +10,13 @@ public interface RawSegment {
         /** The cursor stands on the attempt, and is valid only during the call. */
         void attempt(long position, long stampMs, AttemptRows row);
 
+        /** All the cursor's attempts, which follow each other from that position on. */
+        default void attempts(long firstPosition, long stampMs, AttemptRows rows) {
+            for (long position = firstPosition; rows.next(); position++) {
+                attempt(position, stampMs, rows);
+            }
+        }
+
         void verdict(long position, long stampMs, Verdict verdict);
     }
 

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.ids;
 
+import clickledger.core.model.AttemptPacker;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
@@ -17,10 +18,14 @@ public final class SegmentReplay implements RawSegment.Visitor {
         default void verdicts(List<VerdictRow> rows) {}
     }
 
-    /** Attempts that follow each other and share a stamp. They end where the next run starts. */
-    private record Run(long position, long stampMs, int offset) {}
+    /** Attempts that follow each other and share a stamp. */
+    private record Run(long position, long stampMs) {}
 
-    private final ByteWriter attempts = new ByteWriter(1024);
+    private final AttemptPacker packer = new AttemptPacker();
+
+    /** The attempts of each run that has ended. */
+    private final List<byte[]> packed = new ArrayList<>();
+
     private final List<Run> runs = new ArrayList<>();
     private final List<VerdictRow> verdicts = new ArrayList<>();
     private long runEndPosition = -1;
@@ -30,10 +35,11 @@ public final class SegmentReplay implements RawSegment.Visitor {
     @Override
     public void attempt(long position, long stampMs, AttemptRows row) {
         if (position != runEndPosition || stampMs != runs.getLast().stampMs()) {
-            runs.add(new Run(position, stampMs, attempts.size()));
+            endRun();
+ runs.add(new Run(position, stampMs));
         }
         runEndPosition = position + 1;
-        attempts.write(row.array(), row.start(), row.end() - row.start());
+        packer.add(row.toAttempt());
     }
 
     @Override
@@ -50,17 +56,24 @@ public final class SegmentReplay implements RawSegment.Visitor {
         return index.checkpoint().get();
     }
 
+    private void endRun() {
+        if (!runs.isEmpty()) {
+            packed.add(packer.finish());
+        }
+    }
+
     private void appendTo(IdIndex index, Listener listener) {
+        endRun();
         int nextVerdict = 0;
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
             nextVerdict = appendVerdicts(index, nextVerdict, run.position(), listener);
-            int end = i + 1 < runs.size() ? runs.get(i + 1).offset() : attempts.size();
+            AttemptRows attempts = new AttemptRows(packed.get(i));
             index.expire(run.stampMs());
-            Repeats repeats = index.lookUp(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs())
+            Repeats repeats = index.lookUp(attempts.again(), run.stampMs())
                     .repeats();
             index.appendAttempts(
-                    new AttemptRows(attempts.array(), run.offset(), end),
+                    attempts,
                     run.stampMs(),
                     repeats,
                     (rows, duplicates) ->

@@ -1,0 +1,169 @@
+package clickledger.core.model;
+
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Reads one block of up to {@value #MAX_ROWS} attempts where it lies. {@link AttemptPacker} writes it, and
+ * docs/internals/click-shard.md has the layout. Numbers cost the same in any order; texts are cheapest in the order of their rows.
+ */
+final class AttemptBlock {
+    static final int MAX_ROWS = 256;
+
+    /** The columns of numbers: those of {@link AttemptRows.Field}, and then this one, a source's length plus one or 0 for none. */
+    static final int SOURCE_LENGTH = 4;
+
+    static final int COLUMNS = 5;
+
+    /** In place of the length that all the ids have. */
+    static final int VARIED = 0;
+
+    static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final byte[] bytes;
+    private final long[] bases = new long[COLUMNS];
+    private final int[] widths = new int[COLUMNS];
+    private final int[] columnStarts = new int[COLUMNS];
+    private int start = -1;
+    private int rows;
+    private int idLength;
+    private int prefixStart;
+    private int prefixLength;
+    private int idsStart;
+    private int end;
+
+    // How far the ids and the sources have been walked.
+    private int idRow;
+    private int idAt;
+    private int suffixRow;
+    private int suffixAt;
+
+    /** It has no rows until it is opened, and ends at {@code offset}. */
+    AttemptBlock(byte[] bytes, int offset) {
+        this.bytes = bytes;
+        end = offset;
+    }
+
+    void open(int offset) {
+        ByteReader header = new ByteReader(bytes, offset, bytes.length);
+        start = offset;
+        rows = header.readByte() + 1;
+        idLength = header.readByte();
+        int idBytes = idLength == VARIED ? (int) header.readUnsigned() : rows * idLength;
+        prefixLength = (int) header.readUnsigned();
+        int suffixBytes = (int) header.readUnsigned();
+        for (int column = 0; column < COLUMNS; column++) {
+            bases[column] = header.readUnsigned();
+            widths[column] = header.readByte();
+        }
+        int at = header.position();
+        for (int column = 0; column < COLUMNS; column++) {
+            columnStarts[column] = at;
+            at += columnBytes(rows, widths[column]);
+        }
+        prefixStart = at;
+        idsStart = at + prefixLength + suffixBytes;
+        end = idsStart + paddedBytes(idBytes);
+        idRow = suffixRow = MAX_ROWS;
+    }
+
+    static int columnBytes(int rows, int width) {
+        return (rows * width + Byte.SIZE - 1) >>> 3;
+    }
+
+    /** The ids take a word at least, so that all before them can be read a word at a time. */
+    static int paddedBytes(int idBytes) {
+        return Math.max(idBytes, Long.BYTES);
+    }
+
+    int start() {
+        return start;
+    }
+
+    int end() {
+        return end;
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    long value(int column, int row) {
+        int bit = row * widths[column];
+        long word = (long) WORDS.get(bytes, columnStarts[column] + (bit >>> 3));
+        return bases[column] + (word >>> (bit & 7) & maskOf(column));
+    }
+
+    void readValues(int column, int firstRow, int count, long[] into, int at) {
+        byte[] from = bytes;
+        int width = widths[column];
+        int columnStart = columnStarts[column];
+        long base = bases[column];
+        long mask = maskOf(column);
+        for (int i = at, bit = firstRow * width; i < at + count; i++, bit += width) {
+            into[i] = base + ((long) WORDS.get(from, columnStart + (bit >>> 3)) >>> (bit & 7) & mask);
+        }
+    }
+
+    int idStart(int row) {
+        if (idLength != VARIED) {
+            return idsStart + row * idLength;
+        }
+        if (row < idRow) {
+            idRow = 0;
+            idAt = idsStart;
+        }
+        for (; idRow < row; idRow++) {
+            idAt += ClickIds.packedLength(bytes, idAt);
+        }
+        return idAt;
+    }
+
+    void readIdStarts(int firstRow, int count, int[] into, int at) {
+        int next = idStart(firstRow);
+        int length = idLength;
+        for (int i = at; i < at + count; i++) {
+            into[i] = next;
+            next += length == VARIED ? ClickIds.packedLength(bytes, next) : length;
+        }
+    }
+
+    int sourceLength(int row) {
+        return (int) value(SOURCE_LENGTH, row) - 1;
+    }
+
+    /** Appends the row's source, and tells its length, which may be {@link AttemptRows#NO_SOURCE}. */
+    int readSource(int row, ByteWriter into) {
+        if (row < suffixRow) {
+            suffixRow = 0;
+            suffixAt = prefixStart + prefixLength;
+        }
+        for (; suffixRow < row; suffixRow++) {
+            suffixAt += Math.max(0, sourceLength(suffixRow) - prefixLength);
+        }
+        int length = sourceLength(suffixRow++);
+        if (length != AttemptRows.NO_SOURCE) {
+            into.writeFew(bytes, prefixStart, prefixLength);
+            into.writeFew(bytes, suffixAt, length - prefixLength);
+            suffixAt += length - prefixLength;
+        }
+        return length;
+    }
+
+    /** See {@link AttemptRows#plainBytes}. */
+    int plainBytes() {
+        int rowBytes = prefixLength;
+        for (int column = 0; column < COLUMNS; column++) {
+            long most = bases[column] < 0 ? -1 : (bases[column] + maskOf(column)) | maskOf(column);
+            rowBytes += Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(most | 1), 7);
+        }
+        return rows * rowBytes + end - prefixStart - prefixLength;
+    }
+
+    private long maskOf(int column) {
+        return widths[column] == Long.SIZE ? -1 : (1L << widths[column]) - 1;
+    }
+}

@@ -1,0 +1,191 @@
+package clickledger.core.model;
+
+import static clickledger.core.model.AttemptBlock.COLUMNS;
+import static clickledger.core.model.AttemptBlock.SOURCE_LENGTH;
+import static clickledger.core.model.AttemptBlock.WORDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.io.ByteWriter;
+import java.util.Arrays;
+
+/** Gathers attempts, and packs them as the blocks of columns that {@link AttemptRows} reads. It can be used again and again. */
+public final class AttemptPacker {
+    /** So many bits fit in a word, wherever in a byte they start. A wider column takes whole words. */
+    private static final int MAX_PACKED_WIDTH = Long.SIZE - Byte.SIZE;
+
+    private final ByteWriter blocks = new ByteWriter(0);
+
+    // The rows that are in no block yet.
+    private final ByteWriter ids = new ByteWriter(0);
+    private final ByteWriter sources = new ByteWriter(0);
+    private final long[][] columns;
+    private int rows;
+    private int idLength;
+
+    private final long[] bases = new long[COLUMNS];
+    private final int[] widths = new int[COLUMNS];
+
+    public AttemptPacker() {
+        this(AttemptBlock.MAX_ROWS);
+    }
+
+    AttemptPacker(int expectedRows) {
+        columns = new long[COLUMNS][Math.clamp(expectedRows, 1, AttemptBlock.MAX_ROWS)];
+    }
+
+    /**
+     * @param texts holds the {@link ClickIds packed id} and the source
+     * @param sourceLength in bytes, or {@link AttemptRows#NO_SOURCE}
+     */
+    public void add(
+            byte[] texts,
+            int idStart,
+            long advertiserId,
+            long adId,
+            long eventTimeMs,
+            long costMicros,
+            int sourceStart,
+            int sourceLength) {
+        int row = rows++;
+        int length = ClickIds.packedLength(texts, idStart);
+        idLength = row == 0 || length == idLength ? length : AttemptBlock.VARIED;
+        ids.writeFew(texts, idStart, length);
+        sources.writeFew(texts, sourceStart, Math.max(0, sourceLength));
+        columns[0][row] = advertiserId;
+        columns[1][row] = adId;
+        columns[2][row] = eventTimeMs;
+        columns[3][row] = costMicros;
+        columns[SOURCE_LENGTH][row] = sourceLength + 1L;
+        if (rows == columns[0].length) {
+            endBlock();
+        }
+    }
+
+    public void add(Attempt attempt) {
+        byte[] id = ClickIds.pack(attempt.clickId());
+        String text = attempt.source();
+        byte[] source = text == null ? new byte[0] : text.getBytes(UTF_8);
+        byte[] texts = Arrays.copyOf(id, id.length + source.length);
+        System.arraycopy(source, 0, texts, id.length, source.length);
+        add(
+                texts,
+                0,
+                attempt.advertiserId(),
+                attempt.adId(),
+                attempt.eventTimeMs(),
+                attempt.costMicros(),
+                id.length,
+                text == null ? AttemptRows.NO_SOURCE : source.length);
+    }
+
+    /** Gives the attempts since the last call. */
+    public byte[] finish() {
+        if (rows > 0) {
+            endBlock();
+        }
+        byte[] packed = blocks.toArray();
+        blocks.truncate(0);
+        return packed;
+    }
+
+    private void endBlock() {
+        int sourceBytes = sources.extend(Long.BYTES);
+        int prefixLength = commonPrefixLength();
+        blocks.writeByte(rows - 1);
+        blocks.writeByte(idLength);
+        if (idLength == AttemptBlock.VARIED) {
+            blocks.writeUnsigned(ids.size());
+        }
+        blocks.writeUnsigned(prefixLength);
+        blocks.writeUnsigned(sourceBytes - prefixLength * rowsWithSources());
+        for (int column = 0; column < COLUMNS; column++) {
+            measure(column);
+            blocks.writeUnsigned(bases[column]);
+            blocks.writeByte(widths[column]);
+        }
+        for (int column = 0; column < COLUMNS; column++) {
+            writeColumn(columns[column], bases[column], widths[column]);
+        }
+        writeSources(prefixLength);
+        blocks.write(ids.array(), 0, ids.size());
+        for (int size = ids.size(); size < AttemptBlock.paddedBytes(ids.size()); size++) {
+            blocks.writeByte(0);
+        }
+        ids.truncate(0);
+        sources.truncate(0);
+        rows = 0;
+    }
+
+    private void measure(int column) {
+        long[] values = columns[column];
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int row = 0; row < rows; row++) {
+            min = Math.min(min, values[row]);
+            max = Math.max(max, values[row]);
+        }
+        int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        bases[column] = min;
+        widths[column] = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
+    }
+
+    /** Stores a whole word for each value, because a test for a full one would be mispredicted. */
+    private void writeColumn(long[] values, long base, int width) {
+        int count = rows;
+        int size = AttemptBlock.columnBytes(count, width);
+        int start = blocks.extend(size + Long.BYTES);
+        byte[] into = blocks.array();
+        long carried = width == Long.SIZE ? 0 : -1;
+        long word = 0;
+        for (int row = 0, bit = 0; row < count; row++, bit += width) {
+            word |= (values[row] - base) << (bit & 7);
+            WORDS.set(into, start + (bit >>> 3), word);
+            word = word >>> (((bit & 7) + width) & ~7) & carried;
+        }
+        blocks.truncate(start + size);
+    }
+
+    private long rowsWithSources() {
+        long[] lengths = columns[SOURCE_LENGTH];
+        long count = 0;
+        for (int row = 0; row < rows; row++) {
+            count += -lengths[row] >>> (Long.SIZE - 1);
+        }
+        return count;
+    }
+
+    /** Of the rows that have a source. The sources must be followed by a spare word. */
+    private int commonPrefixLength() {
+        long[] lengths = columns[SOURCE_LENGTH];
+        byte[] texts = sources.array();
+        long first = (long) WORDS.get(texts, 0);
+        long differences = 0;
+        int common = sources.size() - Long.BYTES;
+        for (int row = 0, at = 0; row < rows; row++) {
+            int length = (int) lengths[row] - 1;
+            if (length != AttemptRows.NO_SOURCE) {
+                common = Math.min(common, length);
+                differences |= first ^ (long) WORDS.get(texts, at);
+                if (common > Long.BYTES && differences == 0) {
+                    int mismatch = Arrays.mismatch(texts, 0, common, texts, at, at + common);
+                    common = mismatch < 0 ? common : mismatch;
+                }
+                at += length;
+            }
+        }
+        return differences == 0 ? common : Math.min(common, Long.numberOfTrailingZeros(differences) / Byte.SIZE);
+    }
+
+    private void writeSources(int prefixLength) {
+        long[] lengths = columns[SOURCE_LENGTH];
+        byte[] texts = sources.array();
+        blocks.write(texts, 0, prefixLength);
+        for (int row = 0, at = 0; row < rows; row++) {
+            int length = (int) lengths[row] - 1;
+            if (length != AttemptRows.NO_SOURCE) {
+                blocks.writeFew(texts, at + prefixLength, length - prefixLength);
+                at += length;
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package clickledger.server.ingest;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptPacker;
+import clickledger.core.model.ClickIds;
+import java.util.Arrays;
+
+/** One request's sound clicks, by their positions in it, from when they are read until each shard's part is packed into a message. */
+final class ParsedClicks {
+    private static final int ADVERTISER = 0;
+    private static final int AD = 1;
+    private static final int EVENT_TIME = 2;
+    private static final int COST = 3;
+    private static final int DIGEST = 4;
+
+    /** Where the packed id starts, above the length of the source, which follows it. */
+    private static final int TEXTS = 5;
+
+    private static final int CLICK_LONGS = 6;
+
+    /** A packed UUID and a short source. */
+    private static final int USUAL_TEXT_BYTES = 24;
+
+    private final ByteWriter texts;
+    private long[] fields;
+
+    ParsedClicks(int expected) {
+        fields = new long[expected * CLICK_LONGS];
+        texts = new ByteWriter(expected * USUAL_TEXT_BYTES);
+    }
+
+    /** The source's length may be {@link clickledger.core.model.AttemptRows#NO_SOURCE}. Tells the size of the click's texts. */
+    int put(
+            int index,
+            Text id,
+            long advertiserId,
+            long adId,
+            long eventTimeMs,
+            long costMicros,
+            Text source,
+            long digest) {
+        int at = index * CLICK_LONGS;
+        if (at >= fields.length) {
+            fields = Arrays.copyOf(fields, 2 * at);
+        }
+        int start = texts.size();
+        ClickIds.pack(id.array(), id.offset(), id.length(), texts);
+        texts.writeFew(source.array(), source.offset(), Math.max(0, source.length()));
+        long[] into = fields;
+        into[at + ADVERTISER] = advertiserId;
+        into[at + AD] = adId;
+        into[at + EVENT_TIME] = eventTimeMs;
+        into[at + COST] = costMicros;
+        into[at + DIGEST] = digest;
+        into[at + TEXTS] = (long) start << Integer.SIZE | Integer.toUnsignedLong(source.length());
+        return texts.size() - start;
+    }
+
+    /** Returns the click's digest. */
+    long packInto(AttemptPacker packer, int index) {
+        int at = index * CLICK_LONGS;
+        int start = (int) (fields[at + TEXTS] >>> Integer.SIZE);
+        packer.add(
+                texts.array(),
+                start,
+                fields[at + ADVERTISER],
+                fields[at + AD],
+                fields[at + EVENT_TIME],
+                fields[at + COST],
+                start + ClickIds.packedLength(texts.array(), start),
+                (int) fields[at + TEXTS]);
+        return fields[at + DIGEST];
+    }
+}
