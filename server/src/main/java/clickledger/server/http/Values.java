@@ -44,6 +44,10 @@ public final class Values {
         return Problem.invalid(field + " is missing");
     }
 
+    public static boolean isId(long number) {
+        return number > 0;
+    }
+
     /** An advertiser's or an ad's id. */
     public static long id(String field, String text) {
         return id(field, text.toCharArray(), 0, text.length());
@@ -51,7 +55,7 @@ public final class Values {
 
     public static long id(String field, char[] text, int offset, int length) {
         long id = digits(text, offset, length);
-        if (id > 0) {
+        if (isId(id)) {
             return id;
         }
         String value = quote(new String(text, offset, length));
@@ -105,17 +109,21 @@ public final class Values {
         return PAST_NANOSECONDS.matcher(time).replaceFirst("$1");
     }
 
+    public static boolean isEpochMs(long number) {
+        return number >= FIRST_EPOCH_MS && number <= LAST_EPOCH_MS;
+    }
+
     public static long epochMs(String field, long number) {
+        if (isEpochMs(number)) {
+            return number;
+        }
         if (number < 0) {
             throw Problem.invalid(field + " " + number + " is negative; send epoch milliseconds");
         }
         if (number < FIRST_EPOCH_MS) {
             throw Problem.invalid(field + " " + number + " looks like epoch seconds; send epoch milliseconds");
         }
-        if (number > LAST_EPOCH_MS) {
-            throw Problem.invalid(field + " looks like epoch microseconds or nanoseconds; send epoch milliseconds");
-        }
-        return number;
+        throw Problem.invalid(field + " looks like epoch microseconds or nanoseconds; send epoch milliseconds");
     }
 
     /** Text of up to {@code maxCharacters} Unicode code points. */

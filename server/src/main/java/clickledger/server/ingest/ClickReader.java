@@ -1,25 +1,31 @@
 package clickledger.server.ingest;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
-import clickledger.core.model.Partitions;
-import java.util.List;
 
-/** Reads clicks into {@link ParsedClicks}, with no object for each. */
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Partitions;
+import clickledger.server.http.Values;
+import clickledger.server.ingest.ClickLayout.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one request's clicks into {@link ParsedClicks}, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {
     private static final FieldNames FIELDS = new FieldNames(
             List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
-    private static final int CLICK_ID = 0;
+    static final int CLICK_ID = 0;
     private static final int ADVERTISER_ID = 1;
     private static final int AD_ID = 2;
-    private static final int EVENT_TIME = 3;
+    static final int EVENT_TIME = 3;
     private static final int COST_MICROS = 4;
-    private static final int SOURCE = 5;
+    static final int SOURCE = 5;
+    static final int CURRENCY = 6;
+
     private static final int MAX_SOURCE_CHARACTERS = 128;
+
+    /** Where a request's clicks differ more often than this, learning their layouts costs more than it saves. */
+    private static final int MAX_LAYOUTS_LEARNED = 4;
 
     /** A little less than a click with a UUID and no source takes. */
     private static final int USUAL_JSON_BYTES = 128;
@@ -27,30 +33,64 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int SPARE_ITEMS = 8;
 
     private final String currency;
+    private final KnownLayouts layouts;
+    private int layoutsLearned;
+
+    /** The place among the known layouts of the one that fitted last. */
+    private int fitted;
+
     private @Nullable ParsedClicks clicks;
+
     private final Text clickId = new Text();
     private final Text source = new Text();
-    private long advertiserId;
-    private long adId;
-    private long eventTimeMs;
-    private long costMicros;
 
-    /** @param currency the code of the cluster's */
-    ClickReader(String currency) {
+    /** By field. */
+    private final long[] numbers = new long[COST_MICROS + 1];
+
+    /** @param currency the code of the cluster's, with which all the layouts were learned */
+    ClickReader(String currency, KnownLayouts layouts) {
         super(FIELDS);
         this.currency = currency;
+        this.layouts = layouts;
+    }
+
+    @Override
+    void beginItem() {
+        super.beginItem();
+        clearSource();
     }
 
     @Override
     void readField(int field, String name, JsonValue json, FieldReader values) {
         switch (field) {
             case CLICK_ID -> values.clickId(name, json, clickId);
-            case ADVERTISER_ID -> advertiserId = values.id(name, json);
-            case AD_ID -> adId = values.id(name, json);
-            case EVENT_TIME -> eventTimeMs = values.timeMs(name, json);
-            case COST_MICROS -> costMicros = values.costMicros(name, json);
+            case ADVERTISER_ID, AD_ID -> numbers[field] = values.id(name, json);
+            case EVENT_TIME -> numbers[field] = values.timeMs(name, json);
+            case COST_MICROS -> numbers[field] = values.costMicros(name, json);
             case SOURCE -> values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
             default -> values.requireCurrency(name, json, currency);
+        }
+    }
+
+    @Override
+    int readByLayout(JsonBytes json, int start) {
+        ClickLayout[] known = layouts.of(json);
+        for (int tries = 0, place = fitted; tries < known.length; tries++, place++) {
+            place = place < known.length ? place : 0;
+            int end = read(known[place], json, start);
+            if (end != json.declined) {
+                fitted = place;
+                return isSound() ? end : json.declined;
+            }
+        }
+        return json.declined;
+    }
+
+    @Override
+    void learnLayout(JsonBytes json, int start) {
+        ClickLayout layout = layoutsLearned++ < MAX_LAYOUTS_LEARNED ? ClickLayout.of(json, FIELDS, start) : null;
+        if (layout != null) {
+            layouts.add(json, layout);
         }
     }
 
@@ -70,12 +110,52 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     @Override
     void addTo(ClickPart part, int index) {
-        if (!has(SOURCE)) {
-            source.set(clickId.array(), 0, AttemptRows.NO_SOURCE);
-        }
+        long advertiserId = numbers[ADVERTISER_ID];
+        long adId = numbers[AD_ID];
+        long eventTimeMs = numbers[EVENT_TIME];
+        long costMicros = numbers[COST_MICROS];
         long digest = EntryDigest.ofId(clickId.array(), clickId.offset(), clickId.length())
                 + EntryDigest.ofNumbers(advertiserId, adId, eventTimeMs, costMicros)
                 + EntryDigest.ofSource(source.array(), source.offset(), source.length());
         part.add(index, requireNonNull(clicks).put(index, clickId, advertiserId, adId, eventTimeMs, costMicros, source, digest));
+    }
+
+    /** A value that is not plain stops short of the next piece, and nothing fits at {@code declined}. */
+    private int read(ClickLayout layout, JsonBytes json, int start) {
+        clearSource();
+        int at = start;
+        for (ClickLayout piece = layout; piece != null; piece = piece.next()) {
+            if (!piece.isAt(json, at)) {
+                return json.declined;
+            }
+            int from = at + piece.length();
+            Value value = piece.value();
+            if (value == Value.DIGITS) {
+                at = json.skipPlainNumber(from);
+                numbers[piece.field()] = json.digitsValue();
+            } else if (value == Value.TEXT) {
+                at = json.skipPlainText(from);
+                (piece.field() == CLICK_ID ? clickId : source).set(json.array(), from, at - from);
+            } else if (value == Value.RFC_3339) {
+                at = UsualTimes.read(json, from, numbers, EVENT_TIME);
+            } else {
+                at = value == Value.IGNORED ? json.skipValue(from) : from;
+            }
+        }
+        return at;
+    }
+
+    /** If not, the click is read again by its names, which tells what is wrong. */
+    private boolean isSound() {
+        return FieldReader.isClickIdLength(clickId.length())
+                && Values.isId(numbers[ADVERTISER_ID])
+                && Values.isId(numbers[AD_ID])
+                && Values.isEpochMs(numbers[EVENT_TIME])
+                && FieldReader.isCost(numbers[COST_MICROS])
+                && source.length() <= MAX_SOURCE_CHARACTERS;
+    }
+
+    private void clearSource() {
+        source.set(source.array(), 0, AttemptRows.NO_SOURCE);
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.ClickIds;
@@ -14,12 +15,20 @@ import tools.jackson.core.JsonToken;
 final class FieldReader {
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
 
-    private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
+    private @Nullable MutableDateTimeBuffer time;
+
+    static boolean isClickIdLength(int length) {
+        return length > 0 && length <= ClickIds.MAX_LENGTH;
+    }
+
+    static boolean isCost(long micros) {
+        return micros >= 0 && micros <= MAX_COST_MICROS;
+    }
 
     void clickId(String name, JsonValue json, Text into) {
         requireString(name, json);
         int length = json.length();
-        if (length == 0 || length > ClickIds.MAX_LENGTH) {
+        if (!isClickIdLength(length)) {
             throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
         }
         if (!json.putPrintable(into)) {
@@ -33,12 +42,13 @@ final class FieldReader {
         }
         requireWhole(name, json, "a positive whole number, or a string of its digits");
         long id = json.whole();
-        return id > 0 ? id : Values.id(name, json.text());
+        return Values.isId(id) ? id : Values.id(name, json.text());
     }
 
     long timeMs(String name, JsonValue json) {
         if (json.token() == JsonToken.VALUE_STRING) {
-            return Values.timeMs(name, json.characters(), json.offset(), json.length(), time);
+            time = time == null ? new MutableDateTimeBuffer() : time;
+ return Values.timeMs(name, json.characters(), json.offset(), json.length(), time);
         }
         requireWhole(name, json, "RFC 3339 with an offset, or whole epoch milliseconds (not seconds)");
         long number = json.whole();
@@ -48,7 +58,7 @@ final class FieldReader {
     long costMicros(String name, JsonValue json) {
         requireWhole(name, json, "a whole number of micros");
         long cost = json.whole();
-        if (cost < 0 || cost > MAX_COST_MICROS) {
+        if (!isCost(cost)) {
             throw Problem.invalid(name + " " + Values.quote(json.text()) + " is out of range; it must be from 0 to "
                     + MAX_COST_MICROS);
         }

@@ -36,6 +36,7 @@ public final class Gateway {
     private static final int SHARDS_PER_BEAT_MS = 2;
 
     private final String currency;
+ private final KnownLayouts layouts = new KnownLayouts();
     private final ClickLanes clicks;
     private final Intake<VerdictPart> verdicts;
     private final VerdictPace verdictPace = new VerdictPace();
@@ -94,7 +95,7 @@ public final class Gateway {
                         .takesBatchesOf(ClickItem.class, MAX_BODY_BYTES, clicks::admit)
                         .to(
                                 WriteAnswer.class,
-                                call -> clicks.take(call, new ClickReader(currency))
+                                call -> clicks.take(call, new ClickReader(currency, layouts))
                                         .thenApply(answer -> reply(answer, clickCounts))),
                 Route.post("/v1/verdicts", "Void clicks, or retract voids")
                         .allow(Role.FRAUD)

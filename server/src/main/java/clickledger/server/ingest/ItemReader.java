@@ -34,6 +34,14 @@ abstract class ItemReader<P extends Part> {
     /** Adds the item that was read last. */
     abstract void addTo(P part, int index);
 
+    /** Reads a sound item that is laid out like an earlier one, and tells where it ends, or declines. */
+    int readByLayout(JsonBytes json, int start) {
+        return json.declined;
+    }
+
+    /** Hears of a sound item that was read by its names. */
+    void learnLayout(JsonBytes json, int start) {}
+
     /** Whether {@link #addUnknown} must hear of each field that has no number. */
     boolean judgesUnknownFields() {
         return false;

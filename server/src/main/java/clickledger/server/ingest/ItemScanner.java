@@ -10,16 +10,12 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 
 /**
- * Finds the fields of well-formed items in a third of Jackson's time. It judges no value and explains no mistake: it declines a
+ * Finds the fields of well-formed items , by a known layout or else by their names. It judges no value and explains no mistake: it declines a
  * body that is not plainly right, and Jackson reads that from the start. As a {@link JsonValue} it is the last whole number or
  * plain string that it found.
  */
 final class ItemScanner implements JsonValue {
-    private static final int MAX_DIGITS = 18;
-    /** Bounds the memory of a layout. */
-    private static final int MAX_LAYOUT_BYTES = 4 << 10;
-    /** Where items differ more often than this, learning their layouts costs more than it saves. */
-    private static final int MAX_LAYOUTS = 4;
+    
 
     private final byte[] body;
     private final int end;
@@ -28,10 +24,7 @@ final class ItemScanner implements JsonValue {
     private final ItemReader<?> reader;
     private final FieldNames names;
 
-    /** Of the last item that was read by its names. */
-    private ItemLayout.@Nullable Piece layout;
-
-    private int layoutsLeft = MAX_LAYOUTS;
+    
     private char[] characters = {};
     private boolean isString;
     private int valueStart;
@@ -67,7 +60,6 @@ final class ItemScanner implements JsonValue {
             if (at > end) {
                 return false;
             }
-            batch.add(reader.endItem());
             at = json.skipBlanks(at);
         } while (isArray && json.byteAt(at) == ',');
         return isArray ? at < end && json.byteAt(at) == ']' && json.skipBlanks(at + 1) >= end : at >= end;
@@ -80,10 +72,9 @@ final class ItemScanner implements JsonValue {
                 continue;
             }
             at = scanItem(at);
-            if (at > end || !isLineEnd(json.skipBlanks(at))) {
-                return false;
-            }
-            batch.add(reader.endItem());
+ if (at > end) {
+ return false;
+ }
         }
         return true;
     }
@@ -92,35 +83,32 @@ final class ItemScanner implements JsonValue {
         return at >= end || body[at] == '\n' || body[at] == '\r';
     }
 
+    /** Adds the item to the batch, unless it declines. */
     private int scanItem(int start) {
-        int stop = layout == null ? json.declined : scanByLayout(start);
-        return stop > end ? scanByNames(start) : stop;
-    }
-
-    private int scanByLayout(int start) {
-        reader.beginItem();
-        int at = start;
-        for (ItemLayout.Piece piece = layout; piece != null; piece = piece.next) {
-            if (!piece.isAt(json, at)) {
-                return json.declined;
-            }
-            at += piece.length;
-            if (piece.field != ItemLayout.NO_VALUE) {
-                at = scanValue(piece.field, at);
+        int stop = reader.readByLayout(json, start);
+        String fault = null;
+        if (stop > end) {
+            stop = scanByNames(start);
+            fault = stop > end ? null : reader.endItem();
+            if (stop <= end && fault == null) {
+                reader.learnLayout(json, start);
             }
         }
-        return at;
+        if (stop > end || (json.inOneLine && !isLineEnd(json.skipBlanks(stop)))) {
+            return json.declined;
+        }
+        batch.add(fault);
+        return stop;
     }
 
-    /** Learns the layout from the second item on, since many bodies have but one. */
     private int scanByNames(int start) {
         if (json.byteAt(start) != '{') {
             return json.declined;
         }
-        ItemLayout learned = batch.items() > 0 && layoutsLeft-- > 0 ? new ItemLayout(json) : null;
+        
         reader.beginItem();
         int at = start;
-        int afterValue = start;
+        
         int field = FieldNames.UNKNOWN;
         do {
             int name = json.skipBlanks(at + 1);
@@ -129,27 +117,12 @@ final class ItemScanner implements JsonValue {
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));
             if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && value < end) {
-                // A layout skips such fields unseen.
-                learned = null;
+                
                 addUnknown(name + 1, value);
             }
-            if (value > end || value - start > MAX_LAYOUT_BYTES) {
-                learned = null;
-            }
-            if (learned != null) {
-                learned.add(afterValue, value, field);
-            }
-            afterValue = scanValue(field, value);
-            at = json.skipBlanks(afterValue);
+            at = json.skipBlanks(scanValue(field, value));
         } while (json.byteAt(at) == ',');
-        if (json.byteAt(at) != '}') {
-            return json.declined;
-        }
-        if (learned != null && at - start <= MAX_LAYOUT_BYTES) {
-            learned.add(afterValue, at + 1, ItemLayout.NO_VALUE);
-            layout = learned.first();
-        }
-        return at + 1;
+        return json.byteAt(at) == '}' ? at + 1 : json.declined;
     }
 
     private void addUnknown(int name, int value) {
@@ -163,14 +136,12 @@ final class ItemScanner implements JsonValue {
     }
 
     private int scanField(int field, int start) {
-        int first = json.byteAt(start);
-        isString = first == '"';
+        isString = json.byteAt(start) == '"';
         valueStart = isString ? start + 1 : start;
-        valueEnd = isString ? json.skipPlainText(valueStart) : json.skipDigits(valueStart);
-        int length = length();
+        valueEnd = isString ? json.skipPlainText(valueStart) : json.skipPlainNumber(valueStart);
         boolean isPlain = isString
-                ? json.byteAt(valueEnd) == '"' && length < JsonBytes.MAX_TEXT_BYTES
-                : length > 0 && length <= MAX_DIGITS && (first != '0' || length == 1);
+                ? json.byteAt(valueEnd) == '"' && length() < JsonBytes.MAX_TEXT_BYTES
+                : valueEnd <= end;
         if (!isPlain) {
             return scanRareField(field, start);
         }

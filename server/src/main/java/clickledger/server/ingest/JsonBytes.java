@@ -16,6 +16,7 @@ final class JsonBytes {
     static final int MAX_TEXT_BYTES = 8 << 10;
 
     private static final int MAX_NUMBER_BYTES = 100;
+ private static final int MAX_LONG_DIGITS = 19;
     private static final int MAX_DEPTH = 16;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -29,6 +30,8 @@ final class JsonBytes {
     /** The one position past the body's end. */
     final int declined;
 
+ final boolean inOneLine;
+
     private final byte[] bytes;
     private final long blanks;
     private long digitsValue;
@@ -38,13 +41,18 @@ final class JsonBytes {
      * @param inOneLine whether a line's end is no blank
      */
     JsonBytes(Bytes body, boolean inOneLine) {
-        bytes = body.array();
+        this.inOneLine = inOneLine;
+ bytes = body.array();
         declined = body.length() + 1;
         blanks = inOneLine ? SPACES : SPACES | LINE_ENDS;
         WORDS.set(bytes, body.length(), 0L);
     }
 
-    int byteAt(int at) {
+    byte[] array() {
+ return bytes;
+ }
+
+ int byteAt(int at) {
         return bytes[at] & 0xFF;
     }
 
@@ -84,26 +92,54 @@ final class JsonBytes {
         }
     }
 
-    /** Also reads them, for {@link #digitsValue}. */
     int skipDigits(int from) {
         int at = from;
-        long value = 0;
-        int count;
+        int bits;
         do {
-            long digits = wordAt(at) ^ '0' * ONES;
-            count = Long.numberOfTrailingZeros(((digits + (0x80 - 10) * ONES) | digits) & TOPS) >>> 3;
-            // In two steps, since a shift by 64 would be one by 0.
-            int halfShift = Integer.SIZE - 4 * count;
-            value = value * POWERS_OF_TEN[count] + valueOf(digits << halfShift << halfShift);
-            at += count;
-        } while (count == Long.BYTES);
+            bits = digitBits(wordAt(at) ^ '0' * ONES);
+            at += bits >>> 3;
+        } while (bits == Long.SIZE);
+        return at;
+    }
+
+    /** Passes a whole number from 0 to {@link Long#MAX_VALUE} with no leading zero. */
+    int skipPlainNumber(int from) {
+        long digits = wordAt(from) ^ '0' * ONES;
+        int bits = digitBits(digits);
+        if (bits == 0 || ((byte) digits == 0 && bits > Byte.SIZE)) {
+            return declined;
+        }
+        long value = valueOf(digits << -bits);
+        int at = from + (bits >>> 3);
+        // Written out, since a loop costs more than the usual numbers do.
+        if (bits == Long.SIZE) {
+            digits = wordAt(at) ^ '0' * ONES;
+            bits = digitBits(digits);
+            value = followedBy(value, digits, bits);
+            at += bits >>> 3;
+            if (bits == Long.SIZE) {
+                digits = wordAt(at) ^ '0' * ONES;
+                bits = digitBits(digits);
+                value = followedBy(value, digits, bits);
+                at = value < 0 || at + (bits >>> 3) - from > MAX_LONG_DIGITS ? declined : at + (bits >>> 3);
+            }
+        }
         digitsValue = value;
         return at;
     }
 
-    /** Of the digits that were skipped last, if they were at most eighteen. */
+    /** Of the plain number that was skipped last. */
     long digitsValue() {
         return digitsValue;
+    }
+
+    /** How many of the lowest bits hold digits' values, at a byte each. */
+    private static int digitBits(long digits) {
+        return Long.numberOfTrailingZeros(((digits + (0x80 - 10) * ONES) | digits) & TOPS) & ~7;
+    }
+
+    private static long followedBy(long value, long digits, int bits) {
+        return bits == 0 ? value : value * POWERS_OF_TEN[bits >>> 3] + valueOf(digits << -bits);
     }
 
     /** Takes one digit in each byte. */

@@ -1,5 +1,15 @@
 package clickledger.server.ingest;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneOffset;
+import java.time.OffsetDateTime;
+import java.time.Instant;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.StoreAttempts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +91,12 @@ class ItemScannerTest {
             "\"\":false",
             "\"sourc\":0");
 
+    private static final List<String> FORMS = """
+            {"click_id":"%1$s","advertiser_id":%2$s,"ad_id":%3$s,"event_time":%4$s,"cost_micros":%6$s,"source":"%7$s"}
+            {"event_time": "%5$s", "source": "%7$s", "cost_micros": %6$s, "ad_id": "%3$s", "advertiser_id": "%2$s", "click_id": "%1$s"}
+            { "currency":"usd","event_time":"%4$s","click_id":"%1$s","a field with a long name":[%2$s],"source":null,"advertiser_id":%2$s,"ad_id":%3$s,"cost_micros":%6$s }
+            """.lines().toList();
+
     @Test
     void usualBodiesNeedNoParser() {
         for (int seed = 0; seed < 2_000; seed++) {
@@ -105,10 +121,109 @@ class ItemScannerTest {
                 case 2, 3, 5, 7 -> Mutator.damage(odd.body, random);
                 default -> odd.body;
             };
-            odd.compare(body, seed);
+            odd.isScanned(odd.body);
+ odd.compare(body, seed);
             scanned += odd.isScanned(body) ? 1 : 0;
         }
         assertThat(scanned).isBetween(SEEDS / 5, SEEDS * 4 / 5);
+    }
+
+    @Test
+    void aLearnedLayoutTakesEveryUsualValue() {
+        Random random = new Random(1);
+        for (String form : FORMS) {
+            KnownLayouts layouts = learned(form);
+            for (int i = 0; i < 2_000; i++) {
+                String click = click(form, random);
+                JsonBytes json = new JsonBytes(Bytes.of(click.getBytes(UTF_8)).withSlack(), true);
+
+                assertThat(new ClickReader("USD", layouts).readByLayout(json, 0)).as(click).isEqualTo(click.length());
+                compareLines(click.getBytes(UTF_8), layouts);
+            }
+        }
+    }
+
+    @Test
+    void aClickThatNearlyFitsALayoutGivesWhatJacksonGives() {
+        byte[] marks = "0123456789012345-+.:TtZz\"\\ ,}eE\n\0\u007fé".getBytes(UTF_8);
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            String form = FORMS.get(seed % FORMS.size());
+            String text = click(form, random);
+            ByteArrayList click = new ByteArrayList(text.getBytes(UTF_8));
+            for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+                int at = random.nextBoolean() ? random.nextInt(click.size()) : text.indexOf("event_time") + 12 + random.nextInt(36);
+                byte mark = marks[random.nextInt(marks.length)];
+                switch (random.nextInt(6)) {
+                    case 0 -> click.removeByte(at);
+                    case 1 -> click.add(at, mark);
+                    default -> click.set(at, mark);
+                }
+            }
+            compareLines(click.toByteArray(), learned(form));
+        }
+    }
+
+    @Test
+    void aLayoutKeepsToEveryLimit() {
+        List<String> values = new ArrayList<>(ODD_VALUES);
+        for (long limit : new long[] {100_000_000_000L, 253_402_300_799_999L, 1_000_000_000_000L, 10_000_000, 10_000_000_000_000_000L}) {
+            values.addAll(List.of("" + (limit - 1), "" + limit, "" + (limit + 1)));
+        }
+        values.addAll(List.of("9999999999999999999", "18446744073709551617", "100000000000000000000001"));
+        for (String time : List.of("2028-02-29T00:00:00Z", "2027-02-29T00:00:00Z", "2027-04-31T00:00:00Z", "2016-12-31T23:59:60Z",
+                "2027-01-05T24:00:00Z", "2099-12-31T23:59:59.9999999999-00:00", "2000-01-01T00:00:00+14:59", "2027-01-05T00:00:00-00:30",
+                "2027-01-05T00:00:00-00:00", "2027-01-05T00:00:00+19:00", "1970-01-01T00:00:01Z")) {
+            values.add('"' + time + '"');
+        }
+        for (String form : FORMS) {
+            KnownLayouts layouts = learned(form);
+            String click = click(form, new Random(1));
+            for (Matcher value = Pattern.compile("\": ?(\"[^\"]*\"|\\w+)").matcher(click); value.find(); ) {
+                for (String other : values) {
+                    compareLines((click.substring(0, value.start(1)) + other + click.substring(value.end())).getBytes(UTF_8), layouts);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aLayoutOfSeveralLinesIsNotUsedForLines() {
+        KnownLayouts layouts = new KnownLayouts();
+        byte[] click = click(FORMS.getFirst(), new Random(1)).replace(",", ",\n").getBytes(UTF_8);
+        BatchParser.parse(Bytes.of(click), BodyFormat.JSON, clicks(layouts));
+
+        compareLines(click, layouts);
+    }
+
+    private static KnownLayouts learned(String form) {
+        KnownLayouts layouts = new KnownLayouts();
+        BatchParser.parse(Bytes.of(click(form, new Random(0)).getBytes(UTF_8)), BodyFormat.NDJSON, clicks(layouts));
+        return layouts;
+    }
+
+    private static String click(String form, Random random) {
+        OffsetDateTime time = Instant.ofEpochSecond(random.nextLong(1_000_000_000, 4_000_000_000L), random.nextInt(1_000_000_000))
+                .atOffset(ZoneOffset.ofTotalSeconds(random.nextBoolean() ? 0 : 900 * random.nextInt(-56, 57)));
+        int digits = random.nextInt(10);
+        return form.formatted(
+                random.nextBoolean() ? new UUID(random.nextLong(), random.nextLong()) : "x".repeat(random.nextInt(1, 129)),
+                1 + (random.nextLong(Long.MAX_VALUE) >> random.nextInt(63)),
+                1 + random.nextLong(Long.MAX_VALUE),
+                time.toInstant().toEpochMilli(),
+                time.format(DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss" + (digits == 0 ? "" : "." + "S".repeat(digits)) + "XXX")),
+                random.nextLong(1_000_000_000_000L) >> random.nextInt(42),
+                "s".repeat(random.nextInt(129)));
+    }
+
+    private static ParsedBatch<ClickPart> clicks(KnownLayouts layouts) {
+        return new ParsedBatch<>(new ClickReader("USD", layouts), ShardMap.initial(3, 1), 0);
+    }
+
+    private static void compareLines(byte[] body, KnownLayouts layouts) {
+        assertThat(Case.outcome(clicks(layouts), batch -> BatchParser.parse(Bytes.of(body), BodyFormat.NDJSON, batch)))
+                .as(() -> new String(body, UTF_8))
+                .isEqualTo(Case.outcome(clicks(layouts), batch -> BatchParser.parseByJackson(Bytes.of(body), BodyFormat.NDJSON, batch)));
     }
 
     private static final class Case {
@@ -121,6 +236,9 @@ class ItemScannerTest {
         private final Random layout = new Random(0);
 
         private final long layoutSeed;
+
+        /** Each reading of a body adds to them, so that later ones take even its first click by a layout. */
+        private final KnownLayouts layouts = new KnownLayouts();
 
         Case(Random random, double oddShare) {
             this.random = random;
@@ -141,7 +259,7 @@ class ItemScannerTest {
         ParsedBatch<?> newBatch() {
             return verdicts
                     ? new ParsedBatch<>(new VerdictReader("test"), ShardMap.initial(3, 1), 0)
-                    : new ParsedBatch<>(new ClickReader("USD"), ShardMap.initial(3, 1), 0);
+                    : new ParsedBatch<>(new ClickReader("USD", layouts), ShardMap.initial(3, 1), 0);
         }
 
         boolean isScanned(byte[] bytes) {
@@ -152,16 +270,21 @@ class ItemScannerTest {
         void compare(byte[] bytes, int seed) {
             byte[] array = Arrays.copyOf(body, Math.max(body.length, bytes.length) + Bytes.SLACK);
             System.arraycopy(bytes, 0, array, 0, bytes.length);
-            List<Object> expected = outcome(batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
+            List<Object> expected = outcome(newBatch(), batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
             for (Bytes given : List.of(Bytes.of(bytes), new Bytes(array, bytes.length))) {
-                assertThat(outcome(batch -> BatchParser.parse(given, format, batch)))
+                assertThat(outcome(newBatch(), batch -> BatchParser.parse(given, format, batch)))
                         .as("seed %d", seed)
                         .isEqualTo(expected);
             }
         }
 
-        private List<Object> outcome(Consumer<ParsedBatch<?>> parse) {
-            ParsedBatch<?> batch = newBatch();
+        private static ByteBuffer checkedRows(ClickPart clicks) {
+            StoreAttempts message = ClickPart.join(List.of(clicks));
+            assertThat(message.digest()).isEqualTo(EntryDigest.of(new AttemptRows(message.rows())));
+            return ByteBuffer.wrap(message.rows());
+        }
+
+        static List<Object> outcome(ParsedBatch<?> batch, Consumer<ParsedBatch<?>> parse) {
             try {
                 parse.accept(batch);
             } catch (Problem problem) {
@@ -175,8 +298,7 @@ class ItemScannerTest {
                         IntStream.range(0, part.items()).mapToObj(part::indexOf).toList());
                 outcome.add(
                         part instanceof ClickPart clicks
-                                ? ByteBuffer.wrap(
-                                        ClickPart.join(List.of(clicks)).rows())
+                                ? checkedRows(clicks)
                                 : VerdictPart.join(List.of((VerdictPart) part)));
             }
             return outcome;

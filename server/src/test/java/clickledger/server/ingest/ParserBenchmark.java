@@ -22,11 +22,13 @@ import java.util.stream.Stream;
  */
 final class ParserBenchmark {
     private static final int CLICKS = 6000;
-    private static final int PASSES = 100;
-    private static final int ROUNDS = 21;
+    private static final int PASSES = 10;
+    private static final int ROUNDS = 211;
     private static final ShardMap MAP = ShardMap.initial(3, 1);
 
-    private ParserBenchmark() {}
+    private static final KnownLayouts LAYOUTS = new KnownLayouts();
+
+ private ParserBenchmark() {}
 
     public static void main(String[] shapes) {
         ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -47,14 +49,14 @@ final class ParserBenchmark {
             long allocated = thread.getCurrentThreadAllocatedBytes();
             double bytes = send(bodies, format);
             allocated = thread.getCurrentThreadAllocatedBytes() - allocated;
-            System.out.printf("%-24s %4.0f ns, %5.1f bytes sent, %d allocated%n", shape, ns[ROUNDS / 2], bytes / CLICKS, allocated / CLICKS);
+            System.out.printf("%-24s %4.0f ns (least %3.0f), %5.1f bytes sent, %d allocated%n", shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, allocated / CLICKS);
         }
     }
 
     private static long send(List<Bytes> bodies, BodyFormat format) {
         List<List<ClickPart>> parts = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (Bytes body : bodies) {
-            ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD"), MAP, body.length());
+            ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD", LAYOUTS), MAP, body.length());
             BatchParser.parse(body, format, batch);
             if (!batch.invalid().isEmpty()) {
                 throw new IllegalStateException(batch.invalid().toString());
