@@ -120,7 +120,7 @@ class LoggedBoundariesTest {
 
     private static LoneShard withEntriesOf020(long seed) {
         LoneShard leader = afterRandomTraffic(seed);
-        leader.log.removeIf(entry -> Header.read(entry, 0).version() > 1);
+        leader.log.removeIf(entry -> Header.read(entry, 0).version() == 2);
         return leader;
     }
 

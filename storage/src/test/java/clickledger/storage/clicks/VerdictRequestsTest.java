@@ -161,7 +161,7 @@ class VerdictRequestsTest {
         LoneShard shard = withTwoClicksOfOneId();
         shard.store(voidOf("a", REUSED, null), retractionOf("a", REUSED), voidOf("b", REUSED, null));
         shard.settle();
-        shard.log.removeIf(entry -> Header.read(entry, 0).version() > 1);
+        shard.log.removeIf(entry -> Header.read(entry, 0).version() == 2);
         shard.rebuild();
         shard.settle();
         List<DeltaBatch> ofTheFirstRun = shard.ledgers.stream()
