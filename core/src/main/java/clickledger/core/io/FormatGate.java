@@ -30,6 +30,9 @@ public enum FormatGate {
     /** Attempts travel and are logged as columns. Until then they are translated to rows. */
     COLUMNS(3),
 
+    /** New archive files may have dictionaries of ads and advertisers. */
+    ARCHIVE_FORMAT_4(3),
+
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */
     SPEND(3),

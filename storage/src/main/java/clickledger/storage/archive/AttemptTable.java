@@ -16,8 +16,8 @@ final class AttemptTable {
             Column.integer("position"),
             Column.integer("stamp_ms"),
             new Column("click_id", Column.Kind.KEY, false),
-            Column.integer("advertiser_id"),
-            Column.integer("ad_id"),
+            new Column("advertiser_id", Column.Kind.NUMBER_ID, false),
+            new Column("ad_id", Column.Kind.NUMBER_ID, false),
             Column.integer(Column.EVENT_TIME),
             Column.integer("cost_micros"),
             new Column("source", Column.Kind.LABEL, true));

@@ -25,7 +25,9 @@ record Column(String name, Kind kind, boolean optional, int sinceFormat) {
 
     enum Kind {
         INTEGER,
-        TEXT,
+ /** An ad's or an advertiser's id: an integer that may be anything, and often repeats. */
+ NUMBER_ID,
+ TEXT,
         /** Text of which the id index reads single values, at the rate of retries. */
         KEY,
         /** Text that usually has few distinct values. */
@@ -53,7 +55,7 @@ record Column(String name, Kind kind, boolean optional, int sinceFormat) {
     }
 
     boolean isText() {
-        return kind != Kind.INTEGER;
+        return kind != Kind.INTEGER && kind != Kind.NUMBER_ID;
     }
 
     Type type() {

@@ -69,6 +69,10 @@ abstract class ColumnWriter {
     }
 
     void endPage(int rows) {
+ writePage(rows);
+ }
+
+ final void writePage(int rows) {
         ByteWriter content = encoder.begin();
         if (column.optional()) {
             int lengthAt = content.extend(Integer.BYTES);
@@ -92,16 +96,23 @@ abstract class ColumnWriter {
         deltas.write(numbers, count, content);
     }
 
-    final void addPage(Encoding encoding, int rows, int contentBytes, ByteWriter stored) {
+    /** The page's numbers are entries of a dictionary. */
+ final Encoding writeEntries(int width, ByteWriter content) {
+ content.writeByte(width);
+ RunLengths.write(numbers, count, width, content);
+ return Encoding.RLE_DICTIONARY;
+ }
+
+ final void addPage(Encoding encoding, int rows, int contentBytes, ByteWriter stored) {
         int start = pages.size();
         append(encoding, rows, contentBytes, stored, pages);
         pageSizes.add(pages.size() - start);
         groupRows += rows;
     }
 
-    final void addDictionary(int entries, ByteWriter texts) {
+    final void addDictionary(int entries, ByteWriter values) {
         ByteWriter content = encoder.begin();
-        content.write(texts.array(), 0, texts.size());
+        content.write(values.array(), 0, values.size());
         append(Encoding.PLAIN, entries, content.size(), compress(content), dictionaryPage);
     }
 

@@ -12,14 +12,20 @@ final class DataPage {
         T of(byte[] utf8, int offset, int length);
     }
 
-    private static final int NULL = -1;
+    /** A chunk's dictionary. */
+ sealed interface Entries permits Dictionary, NumberDictionary {
+ /** A number itself, or a text's {@link RowsDigest#code}. */
+ long code(long entry);
+ }
+
+ private static final int NULL = -1;
 
     private final boolean isText;
     private final byte[] bytes;
     private final int firstRow;
     private final int rows;
     private final int valuesStart;
-    private final @Nullable Dictionary dictionary;
+    private final @Nullable Entries dictionary;
 
     /** Each row's value, by its number in the page. Absent if no row is null. */
     private int @Nullable [] valueOfRow;
@@ -33,7 +39,7 @@ final class DataPage {
     private int textsStart;
 
     /** @param content padded as {@link BitPacking} needs */
-    DataPage(Column column, ByteReader content, int firstRow, int rows, @Nullable Dictionary dictionary) {
+    DataPage(Column column, ByteReader content, int firstRow, int rows, @Nullable Entries dictionary) {
         this.firstRow = firstRow;
         this.rows = rows;
         this.dictionary = dictionary;
@@ -63,6 +69,9 @@ final class DataPage {
     }
 
     long integer(int row) {
+ if (dictionary != null) {
+ return dictionary.code(places()[valueOf(row)]);
+ }
         if (numbers == null || valueOf(row) < numbers.index()) {
             numbers = new DeltaReader(bytes, valuesStart);
         }
@@ -70,12 +79,9 @@ final class DataPage {
     }
 
     <T> T text(int row, Text<T> as) {
-        if (places == null) {
-            places = readPlaces(new long[values]);
-        }
+        long[] places = places();
         int value = valueOf(row);
-        if (dictionary != null) {
-            return dictionary.text((int) places[value], as);
+        if (dictionary instanceof Dictionary texts) { return texts.text((int) places[value], as);
         }
         int start = value == 0 ? textsStart : (int) places[value - 1];
         return as.of(bytes, start, (int) places[value] - start);
@@ -83,15 +89,10 @@ final class DataPage {
 
     /** Gives the values that are not null, a text as its {@link RowsDigest#code}, and tells how many they are. */
     int readCodes(long[] into) {
-        if (!isText) {
-            readNumbers(into);
-        } else if (dictionary != null) {
-            long[] codes = dictionary.codes();
+        if (dictionary != null) {
             readPlaces(into);
             for (int value = 0; value < values; value++) {
-                into[value] = codes[(int) into[value]];
-            }
-        } else {
+                into[value] = dictionary.code(into[value]); } } else if (!isText) { readNumbers(into); } else {
             readPlaces(into);
             for (int value = 0, start = textsStart; value < values; value++) {
                 int end = (int) into[value];
@@ -102,7 +103,14 @@ final class DataPage {
         return values;
     }
 
-    private int valueOf(int row) {
+    private long[] places() {
+ if (places == null) {
+ places = readPlaces(new long[values]);
+ }
+ return places;
+ }
+
+ private int valueOf(int row) {
         return valueOfRow == null ? row - firstRow : valueOfRow[row - firstRow];
     }
 

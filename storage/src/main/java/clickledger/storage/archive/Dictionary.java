@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A dictionary page: each text behind its length. */
-final class Dictionary {
+final class Dictionary implements DataPage.Entries {
     private final byte[] bytes;
     private final IntArrayList starts = IntArrayList.of(0);
 
@@ -29,14 +29,14 @@ final class Dictionary {
         return starts.size() - 1;
     }
 
-    /** Each entry's {@link RowsDigest#code}. */
-    long[] codes() {
+    @Override
+ public long code(long wanted) {
         if (codes == null) {
             codes = IntStream.range(0, size())
                     .mapToLong(entry -> this.<Long>text(entry, RowsDigest::code))
                     .toArray();
         }
-        return codes;
+        return codes[(int) wanted];
     }
 
     <T> T text(int entry, DataPage.Text<T> as) {

@@ -7,7 +7,7 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a column of 64-bit integers. */
-final class IntegerWriter extends ColumnWriter {
+class IntegerWriter extends ColumnWriter {
     private long groupMin = Long.MAX_VALUE;
     private long groupMax = Long.MIN_VALUE;
     private long fileMin = Long.MAX_VALUE;
@@ -51,8 +51,23 @@ final class IntegerWriter extends ColumnWriter {
     }
 
     @Override
-    Encoding writeValues(ByteWriter content) {
-        long min = groupMin;
+    void endPage(int rows) {
+ noteRange();
+ writePage(rows);
+ }
+
+ @Override
+ Encoding writeValues(ByteWriter content) {
+ writeDeltas(content);
+ return column.encoding();
+ }
+
+ /** Of the distance between the row group's least and greatest values so far. */
+ final int rangeBits() {
+ return BitPacking.widthOf(groupMax - groupMin);
+ }
+
+ final void noteRange() { long min = groupMin;
         long max = groupMax;
         for (int i = 0; i < count; i++) {
             min = Math.min(min, numbers[i]);
@@ -60,8 +75,6 @@ final class IntegerWriter extends ColumnWriter {
         }
         groupMin = min;
         groupMax = max;
-        writeDeltas(content);
-        return column.encoding();
     }
 
     @Override

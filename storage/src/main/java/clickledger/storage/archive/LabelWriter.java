@@ -47,11 +47,8 @@ final class LabelWriter extends TextWriter {
         if (isFull || count == 0) {
             return super.writeValues(content);
         }
-        int width = BitPacking.widthOf(codes.size() - 1);
-        content.writeByte(width);
-        RunLengths.write(numbers, count, width, content);
         isFull = dictionary.size() > DICTIONARY_BYTES;
-        return Encoding.RLE_DICTIONARY;
+ return writeEntries(BitPacking.widthOf(codes.size() - 1), content);
     }
 
     @Override

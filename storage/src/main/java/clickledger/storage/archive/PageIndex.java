@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import java.util.function.Supplier;
 import clickledger.core.io.ByteReader;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -81,7 +82,12 @@ final class PageIndex {
         return file.read(chunk.dictionaryOffset(), (int) (chunk.pagesOffset() - chunk.dictionaryOffset()));
     }
 
-    /** The memory that it takes once every chunk's index is read. */
+    NumberDictionary numberDictionary(StoredFile file, int column, int row, Supplier<ByteReader> readPage) {
+ Chunk chunk = chunkAt(column, row);
+ return new NumberDictionary(file, chunk.dictionaryOffset(), chunk.pagesOffset(), readPage);
+ }
+
+ /** The memory that it takes once every chunk's index is read. */
     int fullBytes() {
         return chunks.size() * CHUNK_OVERHEAD_BYTES
                 + schema.stream()

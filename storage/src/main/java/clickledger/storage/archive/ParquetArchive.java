@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import java.util.List;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.RowsDigest;
@@ -17,8 +18,9 @@ public final class ParquetArchive implements ArchiveFormat {
     private final ReadCache cache = new ReadCache();
 
     @Override
-    public ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed) {
-        for (ParquetLayout layout : ParquetLayout.values()) {
+    public ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
+        ParquetLayout ofNewFiles = newest ? ParquetLayout.FORMAT_4 : ParquetLayout.FORMAT_3;
+ for (ParquetLayout layout : listed == null ? List.of(ofNewFiles) : List.of(ParquetLayout.values())) {
             try (PendingFile attempts = new PendingFile(layout, AttemptTable.NAME, AttemptTable.SCHEMA);
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
                 segment.scan(new Splitter(new AttemptTable.Writer(attempts.writer()), verdicts.writer()));
@@ -39,7 +41,7 @@ public final class ParquetArchive implements ArchiveFormat {
             }
         }
         // Another compressor made the listed bytes. These serve for reading until a copy of those comes.
-        return write(store, shard, segment, null);
+        return write(store, shard, segment, null, newest);
     }
 
     @Override

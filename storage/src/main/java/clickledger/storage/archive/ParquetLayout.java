@@ -8,7 +8,9 @@ import java.util.zip.CRC32;
 /** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */
 enum ParquetLayout {
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
-    FORMAT_3("3", 256, true),
+    FORMAT_4("4", 256, true),
+ /** Release 0.3.0, with no dictionaries of numbers. It is written until an upgrade is finished. */
+ FORMAT_3("3", 256, true),
     /** Release 0.2.0, whose verdicts have three columns fewer. It is still written, to make a listed file again. */
     FORMAT_2("2", 256, true),
     /** Release 0.1.0. It is still written, to make a listed file again. */
@@ -48,11 +50,11 @@ enum ParquetLayout {
     }
 
     boolean hasUuidPages() {
-        return this == FORMAT_3;
+        return this == FORMAT_3 || this == FORMAT_4;
     }
 
     boolean hasDictionary(Column column) {
-        return dictionaries && column.kind() == Column.Kind.LABEL;
+        return column.kind() == Column.Kind.NUMBER_ID ? this == FORMAT_4 : dictionaries && column.kind() == Column.Kind.LABEL;
     }
 
     static byte[] magic() {

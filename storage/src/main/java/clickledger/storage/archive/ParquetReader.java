@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -33,8 +34,10 @@ final class ParquetReader {
     /** What each column's pages are decompressed into. */
     private final @Nullable ByteWriter[] contents;
 
-    private @Nullable Dictionary dictionary;
-    private int dictionaryGroup = -1;
+    /** Each column's latest dictionary, and its row group plus one. */
+ private final DataPage.@Nullable Entries[] dictionaries;
+
+ private final int[] dictionaryGroups;
     private int lastIdRow = -UuidPage.ROWS;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
@@ -51,6 +54,8 @@ final class ParquetReader {
         this.index = index;
         pages = new DataPage[schema.size()];
         contents = new ByteWriter[schema.size()];
+ dictionaries = new DataPage.Entries[schema.size()];
+ dictionaryGroups = new int[schema.size()];
     }
 
     /** A column that the file's format lacks is null throughout. */
@@ -64,7 +69,13 @@ final class ParquetReader {
     }
 
     long integer(int column, int row) {
-        return page(column, row).integer(row);
+        try {
+ return page(column, row).integer(row);
+ } catch (DamagedFileException damage) {
+ // A dictionary of numbers is read only now.
+ renewIndexOrThrow(damage);
+ return integer(column, row);
+ }
     }
 
     String text(int column, int row) {
@@ -115,6 +126,8 @@ final class ParquetReader {
             throw damage;
         }
         indexMayBeOld = false;
+ Arrays.fill(pages, null);
+ Arrays.fill(dictionaryGroups, 0);
         index = new PageIndex(file, schema, listed.rows());
     }
 
@@ -127,7 +140,7 @@ final class ParquetReader {
         int firstRow = row & -index.layout().pageRows(column);
         int rows = Math.min(index.layout().pageRows(column), listed.rows() - firstRow);
         boolean hasEntries = stored.header().encoding() == Encoding.RLE_DICTIONARY && index.hasDictionary(number, row);
-        Dictionary entries = hasEntries ? dictionary : null;
+        DataPage.Entries entries = hasEntries ? dictionaries[number] : null;
         file.check(hasEntries || stored.header().encoding() == column.encoding(), "a page has a strange encoding");
         file.check(stored.header().values() == rows, "a page has other rows than its place says");
         pages[number] = null;
@@ -140,19 +153,36 @@ final class ParquetReader {
         return page;
     }
 
-    /** It lies before its chunk's pages. No table has two columns with dictionaries. */
+    /** It lies before its chunk's pages. */
     private void readDictionary(int column, int row) {
-        int group = Objects.checkIndex(row, listed.rows()) / ParquetLayout.GROUP_ROWS;
-        if (group != dictionaryGroup && index.hasDictionary(column, row)) {
-            Stored stored = check(index.readDictionary(file, column, row));
-            Dictionary read = file.parse(() -> new Dictionary(content(schema.get(column), stored, new ByteWriter(0))));
-            file.check(
-                    stored.header().encoding() == Encoding.PLAIN
-                            && stored.header().values() == read.size(),
-                    "a dictionary has a strange header");
-            dictionary = read;
-            dictionaryGroup = group;
+        int group = Objects.checkIndex(row, listed.rows()) / ParquetLayout.GROUP_ROWS + 1;
+        if (group != dictionaryGroups[column] && index.hasDictionary(column, row)) {
+            dictionaries[column] = schema.get(column).isText() ? readTexts(column, row) : openNumbers(column, row);
+            dictionaryGroups[column] = group;
         }
+    }
+
+    private Dictionary readTexts(int column, int row) {
+        Stored stored = check(index.readDictionary(file, column, row));
+        Dictionary read = file.parse(() -> new Dictionary(content(schema.get(column), stored, new ByteWriter(0))));
+        checkHeader(stored, read.size());
+        return read;
+    }
+
+    private NumberDictionary openNumbers(int column, int row) {
+        NumberDictionary numbers = index.numberDictionary(file, column, row, () -> {
+            Stored stored = check(index.readDictionary(file, column, row));
+            checkHeader(stored, (stored.end() - stored.start()) / Long.BYTES);
+            return content(schema.get(column), stored, new ByteWriter(0));
+        });
+        if (file instanceof HashedFile) {
+            numbers.readWhole();
+        }
+        return numbers;
+    }
+
+    private void checkHeader(Stored dictionary, int entries) {
+        file.check(dictionary.header().encoding() == Encoding.PLAIN && dictionary.header().values() == entries, "a dictionary has a strange header");
     }
 
     private Stored check(ByteReader in) {

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * Prints the CPU and the bytes that a row costs in the archive, on one thread. The arguments are a folder, and the shape
- * of the ids: uuid, timed, sequential or long.
+ * of the ids: uuid, timed, sequential or long. A third, wide, spreads the ads' and advertisers' ids over 63 bits.
  */
 final class ArchiveBenchmark {
     private static final int ROWS = 1 << 20;
@@ -49,7 +49,7 @@ final class ArchiveBenchmark {
     public static void main(String[] args) {
         SplittableRandom random = new SplittableRandom(1);
         List<Attempt> rows = IntStream.range(0, ROWS)
-                .mapToObj(row -> attempt(row, args[1], random))
+                .mapToObj(row -> attempt(row, args[1], args.length > 2 ? 0x9E3779B97F4A7C15L : 1, random))
                 .toList();
         Packed packed = new Packed(AttemptRows.pack(rows));
         long stamps = IntStream.range(0, ROWS)
@@ -58,10 +58,10 @@ final class ArchiveBenchmark {
                 .sum();
         ParquetArchive format = new ParquetArchive();
         try (DiskFileStore store = new DiskFileStore(Path.of(args[0]))) {
-            ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null);
+            ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null, true);
             EntryDigest entry = EntryDigest.of(new AttemptRows(packed.bytes()));
             long digest = stamps + entry.sum() + 2 * entry.indexedSum();
-            double write = medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null), segment));
+            double write = medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null, true), segment));
             double check =
                     medianNs(1, _ -> require(format.digest(store, segment).attempts(), digest));
             double entries = medianNs(1, _ -> require(EntryDigest.of(new AttemptRows(packed.bytes())), entry));
@@ -109,7 +109,7 @@ final class ArchiveBenchmark {
     }
 
     /** 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
-    private static Attempt attempt(int row, String ids, SplittableRandom random) {
+    private static Attempt attempt(int row, String ids, long spread, SplittableRandom random) {
         long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
         long ad = rank == 1 ? 3_000_001 : rank;
         long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
@@ -124,6 +124,6 @@ final class ArchiveBenchmark {
             default -> new UUID((random.nextLong() & ~0xF000L) | 0x4000, variant).toString();
         };
         long cost = 10_000L * (1 + random.nextInt(200));
-        return new Attempt(id, 1 + ad % 400_000, ad, stampMs(row) - ageMs, cost, "pub-" + random.nextInt(1000));
+        return new Attempt(id, (1 + ad % 400_000) * spread & Long.MAX_VALUE, ad * spread & Long.MAX_VALUE, stampMs(row) - ageMs, cost, "pub-" + random.nextInt(1000));
     }
 }

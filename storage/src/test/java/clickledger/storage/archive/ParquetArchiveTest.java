@@ -203,6 +203,58 @@ class ParquetArchiveTest {
     }
 
     @Test
+    void wideIdsThatRepeatGetADictionaryOnceTheUpgradeIsFinished() throws Exception {
+        SampleSegment rows = wideIds(140_000, 20_000);
+        ArchivedSegment old = format.write(store, ShardId.click(3), rows, null, false);
+        ArchivedSegment segment = write(rows);
+
+        assertThat(old.attempts().ref().sizeBytes() - segment.attempts().ref().sizeBytes()).isGreaterThan(9L * 140_000);
+        assertThat(format.digest(store, segment)).isEqualTo(format.digest(store, old));
+        assertThat(format.write(store, ShardId.click(3), rows, old, true)).isEqualTo(old);
+        assertThat(format.write(store, ShardId.click(3), rows, segment, false)).isEqualTo(segment);
+        for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
+            assertThat(read.attempts).isEqualTo(rows.attempts);
+        }
+        for (int i = 0; i < rows.attempts.size(); i += 37) {
+            Row row = rows.attempts.get(i);
+            assertThat(format.open(store, segment).attemptAt(row.position())).isEqualTo(row);
+        }
+    }
+
+    @Test
+    void noDamageMakesADictionaryGiveAnotherId() {
+        SampleSegment rows = wideIds(1000, 150);
+        ArchivedSegment segment = write(rows);
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+        Row row = rows.attempts.getLast();
+
+        for (int bit = 0; bit < Byte.SIZE * bytes.length; bit += 5) {
+            bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThatThrownBy(() -> format.digest(store, segment)).isInstanceOf(DamagedFileException.class);
+            Row read;
+            try {
+                read = new ParquetArchive().open(store, segment).attemptAt(row.position());
+            } catch (DamagedFileException _) {
+                read = row;
+            }
+            assertThat(read).as("bit %d", bit).isEqualTo(row);
+            bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        }
+    }
+
+    private static SampleSegment wideIds(int attempts, int ads) {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] ids = random.longs(ads, 1, Long.MAX_VALUE).toArray();
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < attempts; i++) {
+            int ad = random.nextInt(ads);
+            rows.add(START_MS, new Attempt("c" + i, ids[ad / 7], ids[ad], START_MS, 1, null));
+        }
+        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+        return rows;
+    }
+
+    @Test
     void theManifestLineDescribesTheFiles() throws Exception {
         SampleSegment rows = new SampleSegment();
         rows.add(START_MS, new Attempt("a", 1, 2, START_MS - 9, 3, null));
@@ -237,7 +289,7 @@ class ParquetArchiveTest {
         SampleSegment rows = awkwardRows(1, 5000);
         ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
 
-        ArchivedSegment made = format.write(store, ShardId.click(3), rows, listed);
+        ArchivedSegment made = format.write(store, ShardId.click(3), rows, listed, true);
 
         assertThat(store.list())
                 .containsExactly(
@@ -387,7 +439,7 @@ class ParquetArchiveTest {
     }
 
     private ArchivedSegment write(SampleSegment rows) {
-        return format.write(store, ShardId.click(3), rows, null);
+        return format.write(store, ShardId.click(3), rows, null, true);
     }
 
     /** With nothing cached. */

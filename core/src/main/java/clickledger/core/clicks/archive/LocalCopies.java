@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileRef;
@@ -149,8 +150,8 @@ final class LocalCopies implements ArchivedRows {
         return shared(writing, number, () -> {
             RawSegment rows = rawSegments.apply(number);
             ArchivedSegment listed = catalog.listed(number);
-            return context.loop()
-                    .background(() -> writeUnlessOvertaken(rows, listed))
+            boolean newest = context.allows(FormatGate.ARCHIVE_FORMAT_4);
+ return context.loop().background(() -> writeUnlessOvertaken(rows, listed, newest))
                     .thenApply(this::wrote);
         });
     }
@@ -161,7 +162,7 @@ final class LocalCopies implements ArchivedRows {
                 context.files(),
                 context.shard(),
                 rows,
-                catalog.listed(rows.info().number())));
+                catalog.listed(rows.info().number()), context.allows(FormatGate.ARCHIVE_FORMAT_4)));
     }
 
     private ArchivedSegment wrote(ArchivedSegment segment) {
@@ -173,10 +174,10 @@ final class LocalCopies implements ArchivedRows {
     }
 
     /** Another writer's files may be listed and copied meanwhile, and then the raw rows are let go. */
-    private ArchivedSegment writeUnlessOvertaken(RawSegment rows, @Nullable ArchivedSegment listed) {
+    private ArchivedSegment writeUnlessOvertaken(RawSegment rows, @Nullable ArchivedSegment listed, boolean newest) {
         long number = rows.info().number();
         try {
-            return format.write(context.files(), context.shard(), rows, listed);
+            return format.write(context.files(), context.shard(), rows, listed, newest);
         } catch (RuntimeException e) {
             throw holdsListed(number) ? listedAlready(number) : e;
         }
