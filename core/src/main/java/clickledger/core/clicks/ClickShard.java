@@ -205,13 +205,13 @@ public final class ClickShard implements Replica {
 
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
-        return keyCheck.around(request, this::answer);
+        return keyCheck.around(request instanceof StoreVarintRows old ? old.asColumns() : request, this::answer);
     }
 
     private CompletableFuture<?> answer(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
-            case StoreVarintRows store -> writes.store(store.asColumns());
+            
             case StoreVerdicts store -> writes.store(store);
             case RescuedAttempts store -> resent.store(store);
             case RescuedVerdicts store -> resent.store(store);

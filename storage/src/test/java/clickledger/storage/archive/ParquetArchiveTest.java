@@ -433,7 +433,7 @@ class ParquetArchiveTest {
         ArchivedSegment segment = write(awkwardRows(3, 10));
         byte[] bytes = store.bytes(segment.attempts().ref().name());
         int key = new String(bytes, ISO_8859_1).indexOf(ParquetLayout.FORMAT_KEY);
-        bytes[new String(bytes, ISO_8859_1).indexOf('3', key)] = '9';
+        bytes[new String(bytes, ISO_8859_1).indexOf('4', key)] = '9';
 
         assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 9");
     }
