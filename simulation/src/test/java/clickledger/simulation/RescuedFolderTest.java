@@ -10,7 +10,6 @@ import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -128,7 +127,9 @@ class RescuedFolderTest {
     }
 
     private void leaveClick(String id, boolean committed) throws IOException {
-        leave(RescuedAttempts.of(List.of(new Attempt(id, 1, 1, nowMs, 5, null)), new long[] {nowMs}, committed), committed);
+        leave(
+                RescuedAttempts.of(List.of(new Attempt(id, 1, 1, nowMs, 5, null)), new long[] {nowMs}, committed),
+                committed);
     }
 
     private void leaveVoid(String id, String author) throws IOException {

@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
@@ -9,6 +8,7 @@ import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -68,13 +68,15 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     /** A {@code ClickEntry}, or another entry's record. */
     static Object decode(byte[] bytes) {
         Header header = Header.read(bytes, 0);
- if (!header.equals(WRITES) && !header.equals(ROW_WRITES)) {
+        if (!header.equals(WRITES) && !header.equals(ROW_WRITES)) {
             return Wire.decode(bytes, Object.class);
         }
         int start = WRITES.sizeBytes() + Integer.BYTES;
         int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
         Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end));
-        return header.equals(WRITES) ? new ClickEntry(writes, bytes, end) : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
+        return header.equals(WRITES)
+                ? new ClickEntry(writes, bytes, end)
+                : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
     }
 
     AttemptRows attempts() {

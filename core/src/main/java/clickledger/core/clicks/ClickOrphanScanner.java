@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ArchivedSegment;

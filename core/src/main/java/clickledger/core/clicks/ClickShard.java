@@ -211,7 +211,7 @@ public final class ClickShard implements Replica {
     private CompletableFuture<?> answer(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> writes.store(store);
-            
+
             case StoreVerdicts store -> writes.store(store);
             case RescuedAttempts store -> resent.store(store);
             case RescuedVerdicts store -> resent.store(store);

@@ -1,7 +1,6 @@
 package clickledger.core.clicks;
 
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.Partitions;
 import clickledger.core.model.Verdict;

@@ -21,7 +21,8 @@ sealed interface Pending {
 
     CompletableFuture<?> answer();
 
-    record Attempts(StoreAttempts request, IdIndex.Probe probe, int bytes, CompletableFuture<Stored> answer) implements Pending {}
+    record Attempts(StoreAttempts request, IdIndex.Probe probe, int bytes, CompletableFuture<Stored> answer)
+            implements Pending {}
 
     record Verdicts(
             Writes.VerdictGroup group, Map<String, FiledClick> filed, int bytes, CompletableFuture<Stored> answer)

@@ -1,11 +1,11 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -218,8 +218,8 @@ final class Proposer {
         long stampMs = clockMs;
         boolean tick = tickDue;
         EntryDigest digest = EntryDigest.NONE;
- int attemptRows = 0;
- int rows = 0;
+        int attemptRows = 0;
+        int rows = 0;
         int bytes = 0;
         for (Pending pending : taken) {
             rows += pending.rows();
@@ -227,8 +227,8 @@ final class Proposer {
             switch (pending) {
                 case Pending.Attempts some -> {
                     attempts.write(some.request().rows(), 0, some.request().rows().length);
- digest = digest.followedBy(some.request().digest(), attemptRows);
- attemptRows += some.rows();
+                    digest = digest.followedBy(some.request().digest(), attemptRows);
+                    attemptRows += some.rows();
                     probes.add(some.probe());
                 }
                 case Pending.Verdicts some -> {
@@ -246,7 +246,9 @@ final class Proposer {
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         return ClickEntry.encode(
-                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()), attempts, context.allows(FormatGate.COLUMNS));
+                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()),
+                attempts,
+                context.allows(FormatGate.COLUMNS));
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -1,12 +1,12 @@
 package clickledger.core.clicks;
 
-import java.util.ArrayList;
-import java.util.List;
+import clickledger.core.io.Format;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.VarintRows;
-import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Stores valid attempts that a replica had to drop. One that is left out is answered as a duplicate.
@@ -17,15 +17,15 @@ import clickledger.core.replica.Request;
  */
 @Format(value = "click.rescued-attempts", since = 2)
 public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {
- public static RescuedAttempts of(List<Attempt> attempts, long[] stampsMs, boolean committed) {
- return new RescuedAttempts(VarintRows.of(new AttemptRows(AttemptRows.pack(attempts))), stampsMs, committed);
- }
+    public static RescuedAttempts of(List<Attempt> attempts, long[] stampsMs, boolean committed) {
+        return new RescuedAttempts(VarintRows.of(new AttemptRows(AttemptRows.pack(attempts))), stampsMs, committed);
+    }
 
- public List<Attempt> toAttempts() {
+    public List<Attempt> toAttempts() {
         List<Attempt> attempts = new ArrayList<>();
         for (AttemptRows row = new AttemptRows(VarintRows.toBlocks(rows, 0)); row.next(); ) {
             attempts.add(row.toAttempt());
         }
- return attempts;
- }
+        return attempts;
+    }
 }

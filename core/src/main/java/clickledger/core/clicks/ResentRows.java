@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.VarintRows;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.ids.Decision;
@@ -15,7 +14,6 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.ReplicaContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

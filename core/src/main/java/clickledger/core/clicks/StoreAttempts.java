@@ -1,10 +1,10 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.VarintRows;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Request;
 
 /**
@@ -23,7 +23,10 @@ public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implemen
     }
 
     StoreAttempts(Packed.In in) {
-        this(in.readBytes(), in.readInt(), new EntryDigest(in.fields().readSigned(), in.fields().readSigned()));
+        this(
+                in.readBytes(),
+                in.readInt(),
+                new EntryDigest(in.fields().readSigned(), in.fields().readSigned()));
     }
 
     public StoreVarintRows asVarintRows() {

@@ -56,7 +56,8 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
             case StoreAttempts store ->
                 attempts(store.rows()).stream().map(Attempt::clickId).toList();
             case StoreVarintRows old -> clickIds(old.asColumns());
- case RescuedAttempts store -> store.toAttempts().stream().map(Attempt::clickId).toList();
+            case RescuedAttempts store ->
+                store.toAttempts().stream().map(Attempt::clickId).toList();
             case StoreVerdicts store ->
                 store.verdicts().stream().map(Verdict::clickId).toList();
             case RescuedVerdicts store ->
@@ -70,7 +71,9 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
             case StoreAttempts store ->
                 new StoreAttempts(AttemptRows.pack(at(places, attempts(store.rows()))), places.size());
             case StoreVarintRows old -> ((StoreAttempts) only(old.asColumns(), places)).asVarintRows();
- case RescuedAttempts store -> RescuedAttempts.of(at(places, store.toAttempts()),
+            case RescuedAttempts store ->
+                RescuedAttempts.of(
+                        at(places, store.toAttempts()),
                         places.stream()
                                 .mapToLong(place -> store.stampsMs()[place])
                                 .toArray(),

@@ -1,8 +1,8 @@
 package clickledger.core.io;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing buffer of bytes and variable-length integers, for packed rows. {@link ByteReader} reads them. */

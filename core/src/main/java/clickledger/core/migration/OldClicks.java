@@ -1,11 +1,11 @@
 package clickledger.core.migration;
 
-import clickledger.core.model.VarintRows;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatException;
 import clickledger.core.io.Header;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import tools.jackson.databind.JsonNode;

@@ -1,6 +1,7 @@
 package clickledger.core.model;
 
 import clickledger.core.model.AttemptRows.Field;
+
 /**
  * A short run of {@link AttemptRows}, unpacked. The click path makes several passes over it, one for each table that
  * it consults, because the cache misses of a short loop overlap and those of a long one don't.
@@ -45,8 +46,6 @@ public final class AttemptColumns {
     public int start(int row) {
         return starts[row];
     }
-
-    
 
     public long advertiserId(int row) {
         return advertiserIds[row];

@@ -1,8 +1,8 @@
 package clickledger.core.model;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**

@@ -1,7 +1,5 @@
 package clickledger.core.model;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 
@@ -15,17 +13,17 @@ public final class VarintRows {
     public static byte[] of(AttemptRows row) {
         ByteWriter out = new ByteWriter(row.plainBytes());
         ByteWriter source = new ByteWriter(ClickIds.MAX_LENGTH);
- int[] sourceLength = new int[1];
- while (row.next()) {
+        int[] sourceLength = new int[1];
+        while (row.next()) {
             out.write(row.array(), row.start(), row.idLength());
             out.writeUnsigned(row.advertiserId());
             out.writeUnsigned(row.adId());
             out.writeUnsigned(row.eventTimeMs());
             out.writeUnsigned(row.costMicros());
             source.truncate(0);
- row.readSources(source, sourceLength);
- out.writeUnsigned(sourceLength[0] + 1L);
- out.write(source.array(), 0, source.size());
+            row.readSources(source, sourceLength);
+            out.writeUnsigned(sourceLength[0] + 1L);
+            out.write(source.array(), 0, source.size());
         }
         return out.toArray();
     }

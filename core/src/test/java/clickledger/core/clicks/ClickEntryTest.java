@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.VarintRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.VarintRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import java.util.HexFormat;

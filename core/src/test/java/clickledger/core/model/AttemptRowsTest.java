@@ -1,10 +1,10 @@
 package clickledger.core.model;
 
-import java.util.Collections;
-import clickledger.core.io.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.io.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -71,7 +71,8 @@ class AttemptRowsTest {
         assertThat(HexFormat.of().formatHex(VarintRows.of(new AttemptRows(AttemptRows.pack(List.of(first))))))
                 .isEqualTo(id + "11" + "f320" + "80a0f1c2b134" + "90a10f" + "0270");
         assertThat(HexFormat.of().formatHex(AttemptRows.pack(List.of(first, second))))
-                .isEqualTo("0100130101" + "1102" + "f32000" + "80a0f1c2b13408" + "90a10f00" + "0201" + "0c" + "00ff" + "02" + "7071" + id + "0163");
+                .isEqualTo("0100130101" + "1102" + "f32000" + "80a0f1c2b13408" + "90a10f00" + "0201" + "0c" + "00ff"
+                        + "02" + "7071" + id + "0163");
     }
 
     @Test
@@ -96,7 +97,9 @@ class AttemptRowsTest {
             assertThat(rows.plainBytes()).as("seed %d", seed).isGreaterThanOrEqualTo(old.length);
             assertThat(inAnyOrder(rows.again(), random)).as("seed %d", seed).isEqualTo(attempts);
             assertThat(byColumns(rows)).as("seed %d", seed).isEqualTo(attempts);
-            assertThat(byColumns(new AttemptRows(VarintRows.toBlocks(old, 0)))).as("seed %d", seed).isEqualTo(attempts);
+            assertThat(byColumns(new AttemptRows(VarintRows.toBlocks(old, 0))))
+                    .as("seed %d", seed)
+                    .isEqualTo(attempts);
         }
     }
 
@@ -130,10 +133,18 @@ class AttemptRowsTest {
         List<Attempt> read = new ArrayList<>();
         AttemptRows sources = rows.again();
         for (AttemptColumns run = new AttemptColumns(); run.fill(rows); ) {
-            assertThat(read.size() % AttemptColumns.CAPACITY).as("only the last run is short").isZero();
+            assertThat(read.size() % AttemptColumns.CAPACITY)
+                    .as("only the last run is short")
+                    .isZero();
             for (int row = 0; row < run.size() && sources.next(); row++) {
                 String id = ClickIds.unpack(run.array(), run.start(row));
-                read.add(new Attempt(id, run.advertiserId(row), run.adId(row), run.eventTimeMs(row), run.costMicros(row), sources.source()));
+                read.add(new Attempt(
+                        id,
+                        run.advertiserId(row),
+                        run.adId(row),
+                        run.eventTimeMs(row),
+                        run.costMicros(row),
+                        sources.source()));
             }
         }
         return read;
@@ -160,7 +171,10 @@ class AttemptRowsTest {
                         numbers[1].getAsLong(),
                         numbers[2].getAsLong(),
                         numbers[3].getAsLong(),
-                        random.nextInt(4) < withoutSource ? null : prefix + (random.nextInt(50) == 0 ? "\0" : "a").repeat(random.nextInt(longestSuffix))))
+                        random.nextInt(4) < withoutSource
+                                ? null
+                                : prefix
+                                        + (random.nextInt(50) == 0 ? "\0" : "a").repeat(random.nextInt(longestSuffix))))
                 .limit(random.nextInt(1 << random.nextInt(11)))
                 .toList();
     }

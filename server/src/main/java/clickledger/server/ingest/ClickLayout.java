@@ -75,7 +75,8 @@ record ClickLayout(
         if (field == ClickReader.CLICK_ID || field == ClickReader.SOURCE) {
             return Value.TEXT;
         }
-        boolean isDate = field == ClickReader.EVENT_TIME && json.byteAt(start) == '"' && json.skipDigits(start + 1) < end - 1;
+        boolean isDate =
+                field == ClickReader.EVENT_TIME && json.byteAt(start) == '"' && json.skipDigits(start + 1) < end - 1;
         return isDate ? Value.RFC_3339 : Value.DIGITS;
     }
 

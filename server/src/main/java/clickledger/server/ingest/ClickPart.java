@@ -1,18 +1,18 @@
 package clickledger.server.ingest;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.model.AttemptPacker;
+import static java.util.Objects.requireNonNullElseGet;
+
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
-import clickledger.core.io.ByteWriter;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request's attempts for one shard. */
 final class ClickPart extends Part {
@@ -70,7 +70,7 @@ final class ClickPart extends Part {
     @Override
     void explain(Stored stored, int first, List<ItemResult> results) {
         AttemptRows row = null;
- int rowsRead = 0;
+        int rowsRead = 0;
         for (int item = 0; item < items(); item++) {
             ItemStatus status = stored.status(first + item);
             if (status == ItemStatus.TOO_OLD || status == ItemStatus.IN_FUTURE) {

@@ -117,7 +117,10 @@ final class ClickReader extends ItemReader<ClickPart> {
         long digest = EntryDigest.ofId(clickId.array(), clickId.offset(), clickId.length())
                 + EntryDigest.ofNumbers(advertiserId, adId, eventTimeMs, costMicros)
                 + EntryDigest.ofSource(source.array(), source.offset(), source.length());
-        part.add(index, requireNonNull(clicks).put(index, clickId, advertiserId, adId, eventTimeMs, costMicros, source, digest));
+        part.add(
+                index,
+                requireNonNull(clicks)
+                        .put(index, clickId, advertiserId, adId, eventTimeMs, costMicros, source, digest));
     }
 
     /** A value that is not plain stops short of the next piece, and nothing fits at {@code declined}. */

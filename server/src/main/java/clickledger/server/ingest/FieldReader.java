@@ -1,6 +1,5 @@
 package clickledger.server.ingest;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.ClickIds;
@@ -9,6 +8,7 @@ import clickledger.server.http.Values;
 import com.ethlo.time.MutableDateTimeBuffer;
 import java.math.BigInteger;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Checks and converts a field's value. A good value makes no object; a bad one a {@link Problem}. */
@@ -48,7 +48,7 @@ final class FieldReader {
     long timeMs(String name, JsonValue json) {
         if (json.token() == JsonToken.VALUE_STRING) {
             time = time == null ? new MutableDateTimeBuffer() : time;
- return Values.timeMs(name, json.characters(), json.offset(), json.length(), time);
+            return Values.timeMs(name, json.characters(), json.offset(), json.length(), time);
         }
         requireWhole(name, json, "RFC 3339 with an offset, or whole epoch milliseconds (not seconds)");
         long number = json.whole();

@@ -29,7 +29,7 @@ abstract class ItemReader<P extends Part> {
     abstract long key();
 
     /** For one of so many shards, among which a body of that size is divided. */
- abstract P newPart(int bodyBytes, int shards);
+    abstract P newPart(int bodyBytes, int shards);
 
     /** Adds the item that was read last. */
     abstract void addTo(P part, int index);

@@ -3,7 +3,6 @@ package clickledger.server.ingest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.server.http.Bytes;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -15,7 +14,6 @@ import tools.jackson.core.ObjectReadContext;
  * plain string that it found.
  */
 final class ItemScanner implements JsonValue {
-    
 
     private final byte[] body;
     private final int end;
@@ -24,7 +22,6 @@ final class ItemScanner implements JsonValue {
     private final ItemReader<?> reader;
     private final FieldNames names;
 
-    
     private char[] characters = {};
     private boolean isString;
     private int valueStart;
@@ -72,9 +69,9 @@ final class ItemScanner implements JsonValue {
                 continue;
             }
             at = scanItem(at);
- if (at > end) {
- return false;
- }
+            if (at > end) {
+                return false;
+            }
         }
         return true;
     }
@@ -105,10 +102,10 @@ final class ItemScanner implements JsonValue {
         if (json.byteAt(start) != '{') {
             return json.declined;
         }
-        
+
         reader.beginItem();
         int at = start;
-        
+
         int field = FieldNames.UNKNOWN;
         do {
             int name = json.skipBlanks(at + 1);
@@ -117,7 +114,7 @@ final class ItemScanner implements JsonValue {
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));
             if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && value < end) {
-                
+
                 addUnknown(name + 1, value);
             }
             at = json.skipBlanks(scanValue(field, value));
@@ -139,9 +136,8 @@ final class ItemScanner implements JsonValue {
         isString = json.byteAt(start) == '"';
         valueStart = isString ? start + 1 : start;
         valueEnd = isString ? json.skipPlainText(valueStart) : json.skipPlainNumber(valueStart);
-        boolean isPlain = isString
-                ? json.byteAt(valueEnd) == '"' && length() < JsonBytes.MAX_TEXT_BYTES
-                : valueEnd <= end;
+        boolean isPlain =
+                isString ? json.byteAt(valueEnd) == '"' && length() < JsonBytes.MAX_TEXT_BYTES : valueEnd <= end;
         if (!isPlain) {
             return scanRareField(field, start);
         }

@@ -16,7 +16,7 @@ final class JsonBytes {
     static final int MAX_TEXT_BYTES = 8 << 10;
 
     private static final int MAX_NUMBER_BYTES = 100;
- private static final int MAX_LONG_DIGITS = 19;
+    private static final int MAX_LONG_DIGITS = 19;
     private static final int MAX_DEPTH = 16;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -30,7 +30,7 @@ final class JsonBytes {
     /** The one position past the body's end. */
     final int declined;
 
- final boolean inOneLine;
+    final boolean inOneLine;
 
     private final byte[] bytes;
     private final long blanks;
@@ -42,17 +42,17 @@ final class JsonBytes {
      */
     JsonBytes(Bytes body, boolean inOneLine) {
         this.inOneLine = inOneLine;
- bytes = body.array();
+        bytes = body.array();
         declined = body.length() + 1;
         blanks = inOneLine ? SPACES : SPACES | LINE_ENDS;
         WORDS.set(bytes, body.length(), 0L);
     }
 
     byte[] array() {
- return bytes;
- }
+        return bytes;
+    }
 
- int byteAt(int at) {
+    int byteAt(int at) {
         return bytes[at] & 0xFF;
     }
 

@@ -26,7 +26,8 @@ final class KnownLayouts {
         if (Arrays.asList(known).contains(layout)) {
             return;
         }
-        Latest latest = new Latest(Stream.concat(Stream.of(layout), Stream.of(known)).limit(KEPT).toArray(ClickLayout[]::new));
+        Latest latest = new Latest(
+                Stream.concat(Stream.of(layout), Stream.of(known)).limit(KEPT).toArray(ClickLayout[]::new));
         if (json.inOneLine) {
             ofLines = latest;
         } else {

@@ -14,7 +14,6 @@ final class ParsedBatch<P extends Part> {
     static final int MAX_ITEMS = 10_000;
     /** More than the most clicks can take, so only long verdicts are ever split. */
     private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);
-    
 
     private final ItemReader<P> reader;
     private final ShardMap map;

@@ -24,7 +24,8 @@ final class UsualTimes {
 
     /** The day number on which each month begins, from January 2000 to January 2100. */
     private static final long[] MONTH_STARTS = IntStream.rangeClosed(0, 100 * 12)
-            .mapToLong(months -> YearMonth.of(2000, 1).plusMonths(months).atDay(1).toEpochDay())
+            .mapToLong(
+                    months -> YearMonth.of(2000, 1).plusMonths(months).atDay(1).toEpochDay())
             .toArray();
 
     private UsualTimes() {}

@@ -1,23 +1,21 @@
 package clickledger.server.ingest;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneOffset;
-import java.time.OffsetDateTime;
-import java.time.Instant;
-import clickledger.core.model.AttemptRows;
-import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.clicks.StoreAttempts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,6 +25,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,7 +122,7 @@ class ItemScannerTest {
                 default -> odd.body;
             };
             odd.isScanned(odd.body);
- odd.compare(body, seed);
+            odd.compare(body, seed);
             scanned += odd.isScanned(body) ? 1 : 0;
         }
         assertThat(scanned).isBetween(SEEDS / 5, SEEDS * 4 / 5);
@@ -137,7 +137,9 @@ class ItemScannerTest {
                 String click = click(form, random);
                 JsonBytes json = new JsonBytes(Bytes.of(click.getBytes(UTF_8)).withSlack(), true);
 
-                assertThat(new ClickReader("USD", layouts).readByLayout(json, 0)).as(click).isEqualTo(click.length());
+                assertThat(new ClickReader("USD", layouts).readByLayout(json, 0))
+                        .as(click)
+                        .isEqualTo(click.length());
                 compareLines(click.getBytes(UTF_8), layouts);
             }
         }
@@ -152,7 +154,9 @@ class ItemScannerTest {
             String text = click(form, random);
             ByteArrayList click = new ByteArrayList(text.getBytes(UTF_8));
             for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
-                int at = random.nextBoolean() ? random.nextInt(click.size()) : text.indexOf("event_time") + 12 + random.nextInt(36);
+                int at = random.nextBoolean()
+                        ? random.nextInt(click.size())
+                        : text.indexOf("event_time") + 12 + random.nextInt(36);
                 byte mark = marks[random.nextInt(marks.length)];
                 switch (random.nextInt(6)) {
                     case 0 -> click.removeByte(at);
@@ -167,13 +171,24 @@ class ItemScannerTest {
     @Test
     void aLayoutKeepsToEveryLimit() {
         List<String> values = new ArrayList<>(ODD_VALUES);
-        for (long limit : new long[] {100_000_000_000L, 253_402_300_799_999L, 1_000_000_000_000L, 10_000_000, 10_000_000_000_000_000L}) {
+        for (long limit : new long[] {
+            100_000_000_000L, 253_402_300_799_999L, 1_000_000_000_000L, 10_000_000, 10_000_000_000_000_000L
+        }) {
             values.addAll(List.of("" + (limit - 1), "" + limit, "" + (limit + 1)));
         }
         values.addAll(List.of("9999999999999999999", "18446744073709551617", "100000000000000000000001"));
-        for (String time : List.of("2028-02-29T00:00:00Z", "2027-02-29T00:00:00Z", "2027-04-31T00:00:00Z", "2016-12-31T23:59:60Z",
-                "2027-01-05T24:00:00Z", "2099-12-31T23:59:59.9999999999-00:00", "2000-01-01T00:00:00+14:59", "2027-01-05T00:00:00-00:30",
-                "2027-01-05T00:00:00-00:00", "2027-01-05T00:00:00+19:00", "1970-01-01T00:00:01Z")) {
+        for (String time : List.of(
+                "2028-02-29T00:00:00Z",
+                "2027-02-29T00:00:00Z",
+                "2027-04-31T00:00:00Z",
+                "2016-12-31T23:59:60Z",
+                "2027-01-05T24:00:00Z",
+                "2099-12-31T23:59:59.9999999999-00:00",
+                "2000-01-01T00:00:00+14:59",
+                "2027-01-05T00:00:00-00:30",
+                "2027-01-05T00:00:00-00:00",
+                "2027-01-05T00:00:00+19:00",
+                "1970-01-01T00:00:01Z")) {
             values.add('"' + time + '"');
         }
         for (String form : FORMS) {
@@ -181,7 +196,9 @@ class ItemScannerTest {
             String click = click(form, new Random(1));
             for (Matcher value = Pattern.compile("\": ?(\"[^\"]*\"|\\w+)").matcher(click); value.find(); ) {
                 for (String other : values) {
-                    compareLines((click.substring(0, value.start(1)) + other + click.substring(value.end())).getBytes(UTF_8), layouts);
+                    compareLines(
+                            (click.substring(0, value.start(1)) + other + click.substring(value.end())).getBytes(UTF_8),
+                            layouts);
                 }
             }
         }
@@ -190,7 +207,8 @@ class ItemScannerTest {
     @Test
     void aLayoutOfSeveralLinesIsNotUsedForLines() {
         KnownLayouts layouts = new KnownLayouts();
-        byte[] click = click(FORMS.getFirst(), new Random(1)).replace(",", ",\n").getBytes(UTF_8);
+        byte[] click =
+                click(FORMS.getFirst(), new Random(1)).replace(",", ",\n").getBytes(UTF_8);
         BatchParser.parse(Bytes.of(click), BodyFormat.JSON, clicks(layouts));
 
         compareLines(click, layouts);
@@ -203,15 +221,19 @@ class ItemScannerTest {
     }
 
     private static String click(String form, Random random) {
-        OffsetDateTime time = Instant.ofEpochSecond(random.nextLong(1_000_000_000, 4_000_000_000L), random.nextInt(1_000_000_000))
+        OffsetDateTime time = Instant.ofEpochSecond(
+                        random.nextLong(1_000_000_000, 4_000_000_000L), random.nextInt(1_000_000_000))
                 .atOffset(ZoneOffset.ofTotalSeconds(random.nextBoolean() ? 0 : 900 * random.nextInt(-56, 57)));
         int digits = random.nextInt(10);
         return form.formatted(
-                random.nextBoolean() ? new UUID(random.nextLong(), random.nextLong()) : "x".repeat(random.nextInt(1, 129)),
+                random.nextBoolean()
+                        ? new UUID(random.nextLong(), random.nextLong())
+                        : "x".repeat(random.nextInt(1, 129)),
                 1 + (random.nextLong(Long.MAX_VALUE) >> random.nextInt(63)),
                 1 + random.nextLong(Long.MAX_VALUE),
                 time.toInstant().toEpochMilli(),
-                time.format(DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss" + (digits == 0 ? "" : "." + "S".repeat(digits)) + "XXX")),
+                time.format(DateTimeFormatter.ofPattern(
+                        "uuuu-MM-dd'T'HH:mm:ss" + (digits == 0 ? "" : "." + "S".repeat(digits)) + "XXX")),
                 random.nextLong(1_000_000_000_000L) >> random.nextInt(42),
                 "s".repeat(random.nextInt(129)));
     }
@@ -223,7 +245,9 @@ class ItemScannerTest {
     private static void compareLines(byte[] body, KnownLayouts layouts) {
         assertThat(Case.outcome(clicks(layouts), batch -> BatchParser.parse(Bytes.of(body), BodyFormat.NDJSON, batch)))
                 .as(() -> new String(body, UTF_8))
-                .isEqualTo(Case.outcome(clicks(layouts), batch -> BatchParser.parseByJackson(Bytes.of(body), BodyFormat.NDJSON, batch)));
+                .isEqualTo(Case.outcome(
+                        clicks(layouts),
+                        batch -> BatchParser.parseByJackson(Bytes.of(body), BodyFormat.NDJSON, batch)));
     }
 
     private static final class Case {
@@ -270,7 +294,8 @@ class ItemScannerTest {
         void compare(byte[] bytes, int seed) {
             byte[] array = Arrays.copyOf(body, Math.max(body.length, bytes.length) + Bytes.SLACK);
             System.arraycopy(bytes, 0, array, 0, bytes.length);
-            List<Object> expected = outcome(newBatch(), batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
+            List<Object> expected =
+                    outcome(newBatch(), batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
             for (Bytes given : List.of(Bytes.of(bytes), new Bytes(array, bytes.length))) {
                 assertThat(outcome(newBatch(), batch -> BatchParser.parse(given, format, batch)))
                         .as("seed %d", seed)

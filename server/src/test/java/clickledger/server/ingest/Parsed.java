@@ -19,7 +19,8 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
     }
 
     static Parsed of(byte[] body, BodyFormat format) {
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(3, 1), body.length);
+        ParsedBatch<ClickPart> batch =
+                new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(3, 1), body.length);
         // A body's array may be longer than it, and hold the rest of an earlier one.
         byte[] stale = ("]\n" + TestClient.click("stale")).getBytes(UTF_8);
         byte[] array = Arrays.copyOf(body, body.length + stale.length);

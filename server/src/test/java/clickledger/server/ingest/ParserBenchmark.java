@@ -28,14 +28,16 @@ final class ParserBenchmark {
 
     private static final KnownLayouts LAYOUTS = new KnownLayouts();
 
- private ParserBenchmark() {}
+    private ParserBenchmark() {}
 
     public static void main(String[] shapes) {
         ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         for (String shape : shapes) {
             SplittableRandom random = new SplittableRandom(1);
             int items = shape.contains("single") ? 1 : 100;
-            List<Bytes> bodies = Stream.generate(() -> body(shape, items, random)).limit(CLICKS / items).toList();
+            List<Bytes> bodies = Stream.generate(() -> body(shape, items, random))
+                    .limit(CLICKS / items)
+                    .toList();
             BodyFormat format = shape.contains("array") ? BodyFormat.JSON : BodyFormat.NDJSON;
             double[] ns = new double[ROUNDS];
             for (int round = 0; round < ROUNDS; round++) {
@@ -49,7 +51,9 @@ final class ParserBenchmark {
             long allocated = thread.getCurrentThreadAllocatedBytes();
             double bytes = send(bodies, format);
             allocated = thread.getCurrentThreadAllocatedBytes() - allocated;
-            System.out.printf("%-24s %4.0f ns (least %3.0f), %5.1f bytes sent, %d allocated%n", shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, allocated / CLICKS);
+            System.out.printf(
+                    "%-24s %4.0f ns (least %3.0f), %5.1f bytes sent, %d allocated%n",
+                    shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, allocated / CLICKS);
         }
     }
 
@@ -63,12 +67,15 @@ final class ParserBenchmark {
             }
             batch.parts().forEach(routed -> parts.get(routed.shard()).add(routed.part()));
         }
-        return parts.stream().mapToLong(some -> ClickPart.join(some).rows().length).sum();
+        return parts.stream()
+                .mapToLong(some -> ClickPart.join(some).rows().length)
+                .sum();
     }
 
     private static Bytes body(String shape, int items, SplittableRandom random) {
-        List<String> clicks = Stream.generate(() -> click(shape, random)).limit(items).toList();
- String text = shape.contains("array") ? "[" + String.join(",", clicks) + "]" : String.join("\n", clicks) + "\n";
+        List<String> clicks =
+                Stream.generate(() -> click(shape, random)).limit(items).toList();
+        String text = shape.contains("array") ? "[" + String.join(",", clicks) + "]" : String.join("\n", clicks) + "\n";
         return Bytes.of(text.getBytes(UTF_8)).withSlack();
     }
 
@@ -76,14 +83,19 @@ final class ParserBenchmark {
         long ad = random.nextInt(10) < 4 ? 3_000_001 : (long) Math.pow(3e6, random.nextDouble());
         long timeMs = 1_799_107_200_000L + 3_600_000 - random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
         String id = shape.contains("longids")
-                ? random.longs(6).mapToObj(HexFormat.of()::toHexDigits).collect(Collectors.joining()).substring(random.nextInt(16))
+                ? random.longs(6)
+                        .mapToObj(HexFormat.of()::toHexDigits)
+                        .collect(Collectors.joining())
+                        .substring(random.nextInt(16))
                 : new UUID(random.nextLong(), random.nextLong()).toString();
         int site = random.nextInt(1000);
         String source = shape.contains("longsources")
                 ? "https://www.site" + site + ".example/articles/2027/01/" + "x".repeat(site % 40)
                 : "pub-" + site;
-        String text = "{\"click_id\":\"" + id + "\",\"advertiser_id\":" + id(shape, 1 + ad % 400_000) + ",\"ad_id\":" + id(shape, ad)
-                + ",\"event_time\":" + (shape.contains("rfc3339") ? "\"" + Instant.ofEpochMilli(timeMs) + "\"" : "" + timeMs)
+        String text = "{\"click_id\":\"" + id + "\",\"advertiser_id\":" + id(shape, 1 + ad % 400_000) + ",\"ad_id\":"
+                + id(shape, ad)
+                + ",\"event_time\":"
+                + (shape.contains("rfc3339") ? "\"" + Instant.ofEpochMilli(timeMs) + "\"" : "" + timeMs)
                 + ",\"cost_micros\":" + random.nextInt(10_000, 2_000_000)
                 + (shape.contains("extra") ? ",\"currency\":\"USD\",\"geo\":{\"zone\":" + site + "}" : "")
                 + (shape.contains("mixed") && random.nextBoolean() ? "" : ",\"source\":\"" + source + "\"") + "}";

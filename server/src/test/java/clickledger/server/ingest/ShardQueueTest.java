@@ -71,7 +71,8 @@ class ShardQueueTest {
     }
 
     private void sendOne() {
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(1, 1), 0);
+        ParsedBatch<ClickPart> batch =
+                new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(1, 1), 0);
         BatchParser.parse(Bytes.of(click("c").getBytes(UTF_8)), BodyFormat.JSON, batch);
         ClickPart part = batch.parts().getFirst().part();
         part.reportTo(new Results(1, List.of()));

@@ -116,7 +116,7 @@ final class OldVoidsBenchmark {
                     .map(VoidedTraffic::bills)
                     .forEachOrdered(own -> own.forEach((period, bill) -> bills.merge(period, bill, Bill::plus)));
             List<ArchivedSegment> segments = traffic.parallelStream()
-                    .map(rows -> new ParquetArchive().write(store, SHARD, rows, null))
+                    .map(rows -> new ParquetArchive().write(store, SHARD, rows, null, true))
                     .toList();
             JsonMapper.shared().writeValue(file, new Day(segments, bills));
         }

@@ -25,9 +25,9 @@ record Column(String name, Kind kind, boolean optional, int sinceFormat) {
 
     enum Kind {
         INTEGER,
- /** An ad's or an advertiser's id: an integer that may be anything, and often repeats. */
- NUMBER_ID,
- TEXT,
+        /** An ad's or an advertiser's id: an integer that may be anything, and often repeats. */
+        NUMBER_ID,
+        TEXT,
         /** Text of which the id index reads single values, at the rate of retries. */
         KEY,
         /** Text that usually has few distinct values. */

@@ -69,10 +69,10 @@ abstract class ColumnWriter {
     }
 
     void endPage(int rows) {
- writePage(rows);
- }
+        writePage(rows);
+    }
 
- final void writePage(int rows) {
+    final void writePage(int rows) {
         ByteWriter content = encoder.begin();
         if (column.optional()) {
             int lengthAt = content.extend(Integer.BYTES);
@@ -97,13 +97,13 @@ abstract class ColumnWriter {
     }
 
     /** The page's numbers are entries of a dictionary. */
- final Encoding writeEntries(int width, ByteWriter content) {
- content.writeByte(width);
- RunLengths.write(numbers, count, width, content);
- return Encoding.RLE_DICTIONARY;
- }
+    final Encoding writeEntries(int width, ByteWriter content) {
+        content.writeByte(width);
+        RunLengths.write(numbers, count, width, content);
+        return Encoding.RLE_DICTIONARY;
+    }
 
- final void addPage(Encoding encoding, int rows, int contentBytes, ByteWriter stored) {
+    final void addPage(Encoding encoding, int rows, int contentBytes, ByteWriter stored) {
         int start = pages.size();
         append(encoding, rows, contentBytes, stored, pages);
         pageSizes.add(pages.size() - start);

@@ -13,12 +13,12 @@ final class DataPage {
     }
 
     /** A chunk's dictionary. */
- sealed interface Entries permits Dictionary, NumberDictionary {
- /** A number itself, or a text's {@link RowsDigest#code}. */
- long code(long entry);
- }
+    sealed interface Entries permits Dictionary, NumberDictionary {
+        /** A number itself, or a text's {@link RowsDigest#code}. */
+        long code(long entry);
+    }
 
- private static final int NULL = -1;
+    private static final int NULL = -1;
 
     private final boolean isText;
     private final byte[] bytes;
@@ -69,9 +69,9 @@ final class DataPage {
     }
 
     long integer(int row) {
- if (dictionary != null) {
- return dictionary.code(places()[valueOf(row)]);
- }
+        if (dictionary != null) {
+            return dictionary.code(places()[valueOf(row)]);
+        }
         if (numbers == null || valueOf(row) < numbers.index()) {
             numbers = new DeltaReader(bytes, valuesStart);
         }
@@ -81,7 +81,8 @@ final class DataPage {
     <T> T text(int row, Text<T> as) {
         long[] places = places();
         int value = valueOf(row);
-        if (dictionary instanceof Dictionary texts) { return texts.text((int) places[value], as);
+        if (dictionary instanceof Dictionary texts) {
+            return texts.text((int) places[value], as);
         }
         int start = value == 0 ? textsStart : (int) places[value - 1];
         return as.of(bytes, start, (int) places[value] - start);
@@ -92,7 +93,11 @@ final class DataPage {
         if (dictionary != null) {
             readPlaces(into);
             for (int value = 0; value < values; value++) {
-                into[value] = dictionary.code(into[value]); } } else if (!isText) { readNumbers(into); } else {
+                into[value] = dictionary.code(into[value]);
+            }
+        } else if (!isText) {
+            readNumbers(into);
+        } else {
             readPlaces(into);
             for (int value = 0, start = textsStart; value < values; value++) {
                 int end = (int) into[value];
@@ -104,13 +109,13 @@ final class DataPage {
     }
 
     private long[] places() {
- if (places == null) {
- places = readPlaces(new long[values]);
- }
- return places;
- }
+        if (places == null) {
+            places = readPlaces(new long[values]);
+        }
+        return places;
+    }
 
- private int valueOf(int row) {
+    private int valueOf(int row) {
         return valueOfRow == null ? row - firstRow : valueOfRow[row - firstRow];
     }
 

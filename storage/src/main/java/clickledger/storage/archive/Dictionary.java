@@ -30,7 +30,7 @@ final class Dictionary implements DataPage.Entries {
     }
 
     @Override
- public long code(long wanted) {
+    public long code(long wanted) {
         if (codes == null) {
             codes = IntStream.range(0, size())
                     .mapToLong(entry -> this.<Long>text(entry, RowsDigest::code))

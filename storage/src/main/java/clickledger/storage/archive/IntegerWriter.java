@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.model.AttemptRows;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
@@ -52,22 +52,23 @@ class IntegerWriter extends ColumnWriter {
 
     @Override
     void endPage(int rows) {
- noteRange();
- writePage(rows);
- }
+        noteRange();
+        writePage(rows);
+    }
 
- @Override
- Encoding writeValues(ByteWriter content) {
- writeDeltas(content);
- return column.encoding();
- }
+    @Override
+    Encoding writeValues(ByteWriter content) {
+        writeDeltas(content);
+        return column.encoding();
+    }
 
- /** Of the distance between the row group's least and greatest values so far. */
- final int rangeBits() {
- return BitPacking.widthOf(groupMax - groupMin);
- }
+    /** Of the distance between the row group's least and greatest values so far. */
+    final int rangeBits() {
+        return BitPacking.widthOf(groupMax - groupMin);
+    }
 
- final void noteRange() { long min = groupMin;
+    final void noteRange() {
+        long min = groupMin;
         long max = groupMax;
         for (int i = 0; i < count; i++) {
             min = Math.min(min, numbers[i]);

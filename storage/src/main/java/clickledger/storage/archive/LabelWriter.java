@@ -48,7 +48,7 @@ final class LabelWriter extends TextWriter {
             return super.writeValues(content);
         }
         isFull = dictionary.size() > DICTIONARY_BYTES;
- return writeEntries(BitPacking.widthOf(codes.size() - 1), content);
+        return writeEntries(BitPacking.widthOf(codes.size() - 1), content);
     }
 
     @Override

@@ -55,7 +55,7 @@ final class NumberDictionary implements DataPage.Entries {
     }
 
     @Override
- public long code(long entry) {
+    public long code(long entry) {
         long at = entry * Long.BYTES;
         file.check(at >= 0 && at < contentBytes, "a row has an entry that its dictionary lacks");
         if (whole == null && piecesRead++ < MAX_PIECES_READ) {
@@ -87,6 +87,8 @@ final class NumberDictionary implements DataPage.Entries {
 
     /** With the piece's number, since a wrong offset might lead to another sound one. */
     private static long checksum(byte[] bytes, int start, int piece) {
-        return Long.MIN_VALUE | (long) piece << Integer.SIZE | Integer.toUnsignedLong(ParquetLayout.pageChecksum(bytes, start, CHECKED_BYTES));
+        return Long.MIN_VALUE
+                | (long) piece << Integer.SIZE
+                | Integer.toUnsignedLong(ParquetLayout.pageChecksum(bytes, start, CHECKED_BYTES));
     }
 }

@@ -1,10 +1,10 @@
 package clickledger.storage.archive;
 
-import org.apache.parquet.format.Statistics;
 import clickledger.core.io.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Statistics;
 
 /**
  * Writes a column of ads' or advertisers' ids. Ids that lie close together pack as well as entries of a dictionary would. But if a row group's first

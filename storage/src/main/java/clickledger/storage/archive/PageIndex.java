@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import java.util.function.Supplier;
 import clickledger.core.io.ByteReader;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageLocation;
@@ -83,11 +83,11 @@ final class PageIndex {
     }
 
     NumberDictionary numberDictionary(StoredFile file, int column, int row, Supplier<ByteReader> readPage) {
- Chunk chunk = chunkAt(column, row);
- return new NumberDictionary(file, chunk.dictionaryOffset(), chunk.pagesOffset(), readPage);
- }
+        Chunk chunk = chunkAt(column, row);
+        return new NumberDictionary(file, chunk.dictionaryOffset(), chunk.pagesOffset(), readPage);
+    }
 
- /** The memory that it takes once every chunk's index is read. */
+    /** The memory that it takes once every chunk's index is read. */
     int fullBytes() {
         return chunks.size() * CHUNK_OVERHEAD_BYTES
                 + schema.stream()

@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import java.util.List;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.RowsDigest;
@@ -11,6 +10,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The archive as Parquet files, which docs/internals/archive.md describes. */
@@ -18,9 +18,10 @@ public final class ParquetArchive implements ArchiveFormat {
     private final ReadCache cache = new ReadCache();
 
     @Override
-    public ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
+    public ArchivedSegment write(
+            FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
         ParquetLayout ofNewFiles = newest ? ParquetLayout.FORMAT_4 : ParquetLayout.FORMAT_3;
- for (ParquetLayout layout : listed == null ? List.of(ofNewFiles) : List.of(ParquetLayout.values())) {
+        for (ParquetLayout layout : listed == null ? List.of(ofNewFiles) : List.of(ParquetLayout.values())) {
             try (PendingFile attempts = new PendingFile(layout, AttemptTable.NAME, AttemptTable.SCHEMA);
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
                 segment.scan(new Splitter(new AttemptTable.Writer(attempts.writer()), verdicts.writer()));

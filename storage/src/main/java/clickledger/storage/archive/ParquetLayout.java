@@ -9,8 +9,8 @@ import java.util.zip.CRC32;
 enum ParquetLayout {
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
     FORMAT_4("4", 256, true),
- /** Release 0.3.0, with no dictionaries of numbers. It is written until an upgrade is finished. */
- FORMAT_3("3", 256, true),
+    /** Release 0.3.0, with no dictionaries of numbers. It is written until an upgrade is finished. */
+    FORMAT_3("3", 256, true),
     /** Release 0.2.0, whose verdicts have three columns fewer. It is still written, to make a listed file again. */
     FORMAT_2("2", 256, true),
     /** Release 0.1.0. It is still written, to make a listed file again. */
@@ -54,7 +54,9 @@ enum ParquetLayout {
     }
 
     boolean hasDictionary(Column column) {
-        return column.kind() == Column.Kind.NUMBER_ID ? this == FORMAT_4 : dictionaries && column.kind() == Column.Kind.LABEL;
+        return column.kind() == Column.Kind.NUMBER_ID
+                ? this == FORMAT_4
+                : dictionaries && column.kind() == Column.Kind.LABEL;
     }
 
     static byte[] magic() {

@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -8,6 +7,7 @@ import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.CompressionCodec;
@@ -35,9 +35,9 @@ final class ParquetReader {
     private final @Nullable ByteWriter[] contents;
 
     /** Each column's latest dictionary, and its row group plus one. */
- private final DataPage.@Nullable Entries[] dictionaries;
+    private final DataPage.@Nullable Entries[] dictionaries;
 
- private final int[] dictionaryGroups;
+    private final int[] dictionaryGroups;
     private int lastIdRow = -UuidPage.ROWS;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
@@ -54,8 +54,8 @@ final class ParquetReader {
         this.index = index;
         pages = new DataPage[schema.size()];
         contents = new ByteWriter[schema.size()];
- dictionaries = new DataPage.Entries[schema.size()];
- dictionaryGroups = new int[schema.size()];
+        dictionaries = new DataPage.Entries[schema.size()];
+        dictionaryGroups = new int[schema.size()];
     }
 
     /** A column that the file's format lacks is null throughout. */
@@ -70,12 +70,12 @@ final class ParquetReader {
 
     long integer(int column, int row) {
         try {
- return page(column, row).integer(row);
- } catch (DamagedFileException damage) {
- // A dictionary of numbers is read only now.
- renewIndexOrThrow(damage);
- return integer(column, row);
- }
+            return page(column, row).integer(row);
+        } catch (DamagedFileException damage) {
+            // A dictionary of numbers is read only now.
+            renewIndexOrThrow(damage);
+            return integer(column, row);
+        }
     }
 
     String text(int column, int row) {
@@ -126,8 +126,8 @@ final class ParquetReader {
             throw damage;
         }
         indexMayBeOld = false;
- Arrays.fill(pages, null);
- Arrays.fill(dictionaryGroups, 0);
+        Arrays.fill(pages, null);
+        Arrays.fill(dictionaryGroups, 0);
         index = new PageIndex(file, schema, listed.rows());
     }
 
@@ -182,7 +182,10 @@ final class ParquetReader {
     }
 
     private void checkHeader(Stored dictionary, int entries) {
-        file.check(dictionary.header().encoding() == Encoding.PLAIN && dictionary.header().values() == entries, "a dictionary has a strange header");
+        file.check(
+                dictionary.header().encoding() == Encoding.PLAIN
+                        && dictionary.header().values() == entries,
+                "a dictionary has a strange header");
     }
 
     private Stored check(ByteReader in) {

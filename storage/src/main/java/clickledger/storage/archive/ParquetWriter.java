@@ -104,7 +104,10 @@ final class ParquetWriter implements AutoCloseable {
     private ColumnWriter writerOf(Column column) {
         int pageRows = layout.pageRows(column);
         return switch (column.kind()) {
-            case INTEGER, NUMBER_ID -> layout.hasDictionary(column) ? new NumberIdWriter(column, pageRows, encoder) : new IntegerWriter(column, pageRows, encoder);
+            case INTEGER, NUMBER_ID ->
+                layout.hasDictionary(column)
+                        ? new NumberIdWriter(column, pageRows, encoder)
+                        : new IntegerWriter(column, pageRows, encoder);
             case KEY -> new IdWriter(column, layout, encoder);
             case TEXT, LABEL ->
                 layout.hasDictionary(column)

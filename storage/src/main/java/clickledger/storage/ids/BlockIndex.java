@@ -23,7 +23,9 @@ final class BlockIndex {
     /** Adds attempts that are numbered from {@code firstRow}, and lie {@code shift} bytes further on than in their cursor's array. */
     void add(AttemptRows attempts, int firstRow, int shift) {
         AttemptRows all = attempts.again();
-        for (int row = firstRow, run = all.nextRun(Integer.MAX_VALUE); run > 0; row += run, run = all.nextRun(Integer.MAX_VALUE)) {
+        for (int row = firstRow, run = all.nextRun(Integer.MAX_VALUE);
+                run > 0;
+                row += run, run = all.nextRun(Integer.MAX_VALUE)) {
             firstRows.add(row);
             starts.add(all.blockStart() + shift);
         }

@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import java.util.function.IntPredicate;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.RawSegment;
@@ -12,7 +11,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
 /**
  * The rows that a {@link SegmentBuffer} held at one moment. Rows are only appended, so any thread may read them while
@@ -23,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param runs how many runs of rows with one stamp there are
  */
 record BufferedRows(
-        SegmentInfo info, byte[] bytes, int[] offsets, BlockIndex.View blocks, RowMarks marks, int[] runFirstRows, long[] runStampsMs, int runs)
+        SegmentInfo info,
+        byte[] bytes,
+        int[] offsets,
+        BlockIndex.View blocks,
+        RowMarks marks,
+        int[] runFirstRows,
+        long[] runStampsMs,
+        int runs)
         implements RawSegment {
 
     boolean isVerdict(int row) {

@@ -38,8 +38,8 @@ final class EntryLookup implements IdIndex.Lookup {
     private final IntArrayList previous = new IntArrayList();
     private final IntArrayList outlived = new IntArrayList();
     private byte[] bytes = {};
- private AttemptRows entry = new AttemptRows(bytes);
- private final BlockIndex blocks = new BlockIndex();
+    private AttemptRows entry = new AttemptRows(bytes);
+    private final BlockIndex blocks = new BlockIndex();
     private long stampMs;
 
     EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
@@ -50,7 +50,7 @@ final class EntryLookup implements IdIndex.Lookup {
 
     EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
         entry = attempts;
- bytes = attempts.array();
+        bytes = attempts.array();
         stampMs = entryStampMs;
         count = 0;
         int packedBytes = 0;
@@ -62,7 +62,7 @@ final class EntryLookup implements IdIndex.Lookup {
             throw new IllegalArgumentException("the probes are of other attempts");
         }
         blocks.clear();
- duplicates.clear();
+        duplicates.clear();
         previous.clear();
         outlived.clear();
         if (count > 0) {
@@ -84,9 +84,9 @@ final class EntryLookup implements IdIndex.Lookup {
         int place = count == 0 ? RowTable.NO_ROW : placeOf(idHash, id);
         if (place != RowTable.NO_ROW && clicks[place] != STORED) {
             if (blocks.isEmpty()) {
- blocks.add(entry, 0, 0);
- }
- return KnownClick.of(blocks.view().moveTo(clicks[place], entry.again()), stampMs);
+                blocks.add(entry, 0, 0);
+            }
+            return KnownClick.of(blocks.view().moveTo(clicks[place], entry.again()), stampMs);
         }
         return finder.clickOf(idHash, id, stampMs, filed);
     }

@@ -2,8 +2,6 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.model.AttemptRows;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +21,9 @@ final class IdProbe implements IdIndex.Probe {
 
     static final long UNREAD_STAMP = Long.MIN_VALUE;
 
-    
-
     final IdBatch ids;
     final long[] eventTimesMs;
-    
+
     // Where the attempts lie in the ids' array.
     final int packedOffset;
     final int packedBytes;
@@ -40,7 +36,7 @@ final class IdProbe implements IdIndex.Probe {
     private final @Nullable Found[] latest;
 
     IdProbe(IdBatch ids, long[] eventTimesMs, int packedOffset, int packedBytes) {
- this.packedOffset = packedOffset;
+        this.packedOffset = packedOffset;
         this.ids = ids;
         this.eventTimesMs = eventTimesMs;
         this.packedBytes = packedBytes;
@@ -60,7 +56,11 @@ final class IdProbe implements IdIndex.Probe {
         for (int place = 0; place < count; place++) {
             hashes[place] = hash.of(attempts.array(), offsets[place]);
         }
-        return new IdProbe(new IdBatch(attempts.array(), offsets, hashes, count), eventTimesMs, attempts.offset(), attempts.sizeBytes());
+        return new IdProbe(
+                new IdBatch(attempts.array(), offsets, hashes, count),
+                eventTimesMs,
+                attempts.offset(),
+                attempts.sizeBytes());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package clickledger.storage.ids;
 
-import clickledger.core.model.AttemptRows;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -189,7 +189,8 @@ final class SegmentBuffer {
     }
 
     /** As limits count it. */
- int sizeBytes() { return bytes.size() + savedBytes;
+    int sizeBytes() {
+        return bytes.size() + savedBytes;
     }
 
     /** How many entries the segment adds to the fingerprint table, less those that it takes out. */
@@ -202,7 +203,8 @@ final class SegmentBuffer {
     }
 
     long memoryBytes() {
-        return bytes.array().length + blocks.memoryBytes()
+        return bytes.array().length
+                + blocks.memoryBytes()
                 + (long) Integer.BYTES * (offsets.length + 3L * duplicateRows.size())
                 + (long) Long.BYTES * marks.length
                 + (latest == null ? 0 : latest.memoryBytes());
@@ -218,7 +220,9 @@ final class SegmentBuffer {
         return new BufferedRows(
                 info(),
                 bytes.array(),
-                offsets, blocks.view(), marks(),
+                offsets,
+                blocks.view(),
+                marks(),
                 runFirstRows.elements(),
                 runStampsMs.elements(),
                 runFirstRows.size());

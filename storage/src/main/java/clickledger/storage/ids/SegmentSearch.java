@@ -1,8 +1,5 @@
 package clickledger.storage.ids;
 
-import java.util.function.IntPredicate;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
@@ -19,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

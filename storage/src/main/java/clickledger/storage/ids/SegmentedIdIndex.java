@@ -166,8 +166,8 @@ public final class SegmentedIdIndex implements IdIndex {
         SegmentBuffer open = segments.open();
         LoggedRepeats logged = new LoggedRepeats(repeats, open, segments.firstLive(), stampMs);
         int shift = open.appendBlocks(attempts);
- while (rows.fill(attempts)) {
- open.appendAttempts(rows, shift, hash, stampMs);
+        while (rows.fill(attempts)) {
+            open.appendAttempts(rows, shift, hash, stampMs);
             parsed.accept(rows, logged.markDuplicates(rows.size()));
         }
         logged.finish();

@@ -235,7 +235,8 @@ final class Segments {
     /** The entry that fills a segment may take it well past its share, so the budget can be used up by fewer than are allowed. */
     private boolean mustWriteOldest() {
         long buffered = open.number() - firstBuffered;
-        return (buffered > MAX_UNWRITTEN && bufferBytes() > bufferBudgetBytes) || (buffered > 1 && bufferBytes() + open.memoryBytes() > Math.max(bufferBudgetBytes, MIN_BUDGET_BYTES));
+        return (buffered > MAX_UNWRITTEN && bufferBytes() > bufferBudgetBytes)
+                || (buffered > 1 && bufferBytes() + open.memoryBytes() > Math.max(bufferBudgetBytes, MIN_BUDGET_BYTES));
     }
 
     private boolean hasTooManyBuffers() {

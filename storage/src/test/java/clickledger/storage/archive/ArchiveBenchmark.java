@@ -39,8 +39,8 @@ final class ArchiveBenchmark {
         public void scan(Visitor visitor) {
             AttemptRows cursor = new AttemptRows(bytes);
             for (int row = 0, run = cursor.nextRun(ROWS); run > 0; row += run, run = cursor.nextRun(ROWS)) {
- visitor.attempts(row, stampMs(row), new AttemptRows(bytes, cursor.blockStart(), cursor.blockEnd()));
- }
+                visitor.attempts(row, stampMs(row), new AttemptRows(bytes, cursor.blockStart(), cursor.blockEnd()));
+            }
         }
     }
 
@@ -61,7 +61,8 @@ final class ArchiveBenchmark {
             ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null, true);
             EntryDigest entry = EntryDigest.of(new AttemptRows(packed.bytes()));
             long digest = stamps + entry.sum() + 2 * entry.indexedSum();
-            double write = medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null, true), segment));
+            double write =
+                    medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null, true), segment));
             double check =
                     medianNs(1, _ -> require(format.digest(store, segment).attempts(), digest));
             double entries = medianNs(1, _ -> require(EntryDigest.of(new AttemptRows(packed.bytes())), entry));
@@ -124,6 +125,12 @@ final class ArchiveBenchmark {
             default -> new UUID((random.nextLong() & ~0xF000L) | 0x4000, variant).toString();
         };
         long cost = 10_000L * (1 + random.nextInt(200));
-        return new Attempt(id, (1 + ad % 400_000) * spread & Long.MAX_VALUE, ad * spread & Long.MAX_VALUE, stampMs(row) - ageMs, cost, "pub-" + random.nextInt(1000));
+        return new Attempt(
+                id,
+                (1 + ad % 400_000) * spread & Long.MAX_VALUE,
+                ad * spread & Long.MAX_VALUE,
+                stampMs(row) - ageMs,
+                cost,
+                "pub-" + random.nextInt(1000));
     }
 }

@@ -208,7 +208,8 @@ class ParquetArchiveTest {
         ArchivedSegment old = format.write(store, ShardId.click(3), rows, null, false);
         ArchivedSegment segment = write(rows);
 
-        assertThat(old.attempts().ref().sizeBytes() - segment.attempts().ref().sizeBytes()).isGreaterThan(9L * 140_000);
+        assertThat(old.attempts().ref().sizeBytes() - segment.attempts().ref().sizeBytes())
+                .isGreaterThan(9L * 140_000);
         assertThat(format.digest(store, segment)).isEqualTo(format.digest(store, old));
         assertThat(format.write(store, ShardId.click(3), rows, old, true)).isEqualTo(old);
         assertThat(format.write(store, ShardId.click(3), rows, segment, false)).isEqualTo(segment);

@@ -1,7 +1,5 @@
 package clickledger.storage.clicks;
 
-import clickledger.core.model.AttemptRows;
-import clickledger.core.model.VarintRows;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.coldClicks;
 import static clickledger.storage.clicks.Samples.voidOf;
@@ -14,7 +12,9 @@ import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
@@ -205,7 +205,13 @@ class LoggedBoundariesTest {
         int recordBytes = ByteBuffer.wrap(body).getInt() + Integer.BYTES - added.position();
         int recordEnd = added.position() + recordBytes;
         byte[] rows = VarintRows.of(new AttemptRows(body, recordEnd, body.length));
-        return oldEntry('w', recordBytes, ByteBuffer.allocate(recordBytes + rows.length).put(body, added.position(), recordBytes).put(rows).array());
+        return oldEntry(
+                'w',
+                recordBytes,
+                ByteBuffer.allocate(recordBytes + rows.length)
+                        .put(body, added.position(), recordBytes)
+                        .put(rows)
+                        .array());
     }
 
     private static byte[] oldEntry(char kind, int recordBytes, byte[] rest) {

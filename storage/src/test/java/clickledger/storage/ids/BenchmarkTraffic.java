@@ -2,9 +2,6 @@ package clickledger.storage.ids;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptPacker;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -51,7 +48,6 @@ final class BenchmarkTraffic {
     BenchmarkTraffic(Shape shape, long horizonIds) {
         this.shape = shape;
         this.horizonIds = horizonIds;
-        
     }
 
     void nextBatch(Mix mix) {
@@ -73,8 +69,8 @@ final class BenchmarkTraffic {
                 retries.add(row);
             }
             append(id);
- }
- rows = packer.finish();
+        }
+        rows = packer.finish();
     }
 
     AttemptRows rows() {
@@ -103,7 +99,8 @@ final class BenchmarkTraffic {
         };
         long ageMs = fields.nextInt(20) == 0 ? fields.nextLong(6 * 3_600_000L) : fields.nextLong(2000);
         String source = "pub-" + ((int) Math.pow(SOURCES, fields.nextDouble()) - 1);
- packer.add(new Attempt(text,
+        packer.add(new Attempt(
+                text,
                 1 + fields.nextInt(400_000),
                 1 + fields.nextInt(3_000_000),
                 stampMs - ageMs,

@@ -1,9 +1,9 @@
 package clickledger.core.clicks.archive;
 
-import clickledger.core.io.ByteWriter;
 import static clickledger.core.clicks.archive.RowsDigest.code;
 import static clickledger.core.clicks.archive.RowsDigest.ofValue;
 
+import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 
@@ -49,7 +49,10 @@ public record EntryDigest(long sum, long indexedSum) {
     }
 
     public static long ofNumbers(long advertiserId, long adId, long eventTimeMs, long costMicros) {
-        return ofValue(ADVERTISER, advertiserId) + ofValue(AD, adId) + ofValue(EVENT_TIME, eventTimeMs) + ofValue(COST, costMicros);
+        return ofValue(ADVERTISER, advertiserId)
+                + ofValue(AD, adId)
+                + ofValue(EVENT_TIME, eventTimeMs)
+                + ofValue(COST, costMicros);
     }
 
     public static long ofSource(byte[] utf8, int offset, int length) {

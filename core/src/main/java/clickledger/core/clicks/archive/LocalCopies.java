@@ -1,9 +1,9 @@
 package clickledger.core.clicks.archive;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -151,7 +151,8 @@ final class LocalCopies implements ArchivedRows {
             RawSegment rows = rawSegments.apply(number);
             ArchivedSegment listed = catalog.listed(number);
             boolean newest = context.allows(FormatGate.ARCHIVE_FORMAT_4);
- return context.loop().background(() -> writeUnlessOvertaken(rows, listed, newest))
+            return context.loop()
+                    .background(() -> writeUnlessOvertaken(rows, listed, newest))
                     .thenApply(this::wrote);
         });
     }
@@ -162,7 +163,8 @@ final class LocalCopies implements ArchivedRows {
                 context.files(),
                 context.shard(),
                 rows,
-                catalog.listed(rows.info().number()), context.allows(FormatGate.ARCHIVE_FORMAT_4)));
+                catalog.listed(rows.info().number()),
+                context.allows(FormatGate.ARCHIVE_FORMAT_4)));
     }
 
     private ArchivedSegment wrote(ArchivedSegment segment) {

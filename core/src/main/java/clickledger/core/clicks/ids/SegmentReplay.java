@@ -1,8 +1,7 @@
 package clickledger.core.clicks.ids;
 
-import clickledger.core.model.AttemptPacker;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ public final class SegmentReplay implements RawSegment.Visitor {
     public void attempt(long position, long stampMs, AttemptRows row) {
         if (position != runEndPosition || stampMs != runs.getLast().stampMs()) {
             endRun();
- runs.add(new Run(position, stampMs));
+            runs.add(new Run(position, stampMs));
         }
         runEndPosition = position + 1;
         packer.add(row.toAttempt());
@@ -70,8 +69,7 @@ public final class SegmentReplay implements RawSegment.Visitor {
             nextVerdict = appendVerdicts(index, nextVerdict, run.position(), listener);
             AttemptRows attempts = new AttemptRows(packed.get(i));
             index.expire(run.stampMs());
-            Repeats repeats = index.lookUp(attempts.again(), run.stampMs())
-                    .repeats();
+            Repeats repeats = index.lookUp(attempts.again(), run.stampMs()).repeats();
             index.appendAttempts(
                     attempts,
                     run.stampMs(),
