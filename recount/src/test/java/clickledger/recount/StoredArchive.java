@@ -31,7 +31,8 @@ final class StoredArchive {
                                 store,
                                 ShardId.click(0),
                                 new Rows(segments.size(), first, log.subList(first, end)),
-                                null);
+                                null,
+                                true);
                 RowsDigest digest = new ParquetArchive().digest(store, written);
                 segments.add(new SegmentFiles(
                         written.number(),

@@ -79,6 +79,7 @@ final class ClickState {
                 if (machine.checkpointIsDue()) {
                     checkpoint();
                 }
+                prepareRoll();
                 checks.startIfDue();
                 yield outcome;
             }
@@ -137,6 +138,17 @@ final class ClickState {
                 machine.closeBatchAt(stampMs);
                 checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), true);
             }
+        }
+    }
+
+    private void prepareRoll() {
+        Runnable work = ids.prepareRoll();
+        if (work != null) {
+            // Not in the background, where it would wait behind the files of the last roll.
+            context.loop().orStop(context.loop().blocking(() -> {
+                work.run();
+                return Done.DONE;
+            }));
         }
     }
 

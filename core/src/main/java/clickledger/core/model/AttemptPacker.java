@@ -34,6 +34,8 @@ public final class AttemptPacker {
     }
 
     /**
+     * Adds an attempt.
+     *
      * @param texts holds the {@link ClickIds packed id} and the source
      * @param sourceLength in bytes, or {@link AttemptRows#NO_SOURCE}
      */

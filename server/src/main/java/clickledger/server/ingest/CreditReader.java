@@ -99,7 +99,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     }
 
     @Override
-    CreditPart newPart(int expectedBytes) {
+    CreditPart newPart(int bodyBytes, int shards) {
         return new CreditPart();
     }
 

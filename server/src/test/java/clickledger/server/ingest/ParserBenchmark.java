@@ -103,7 +103,7 @@ final class ParserBenchmark {
     }
 
     private static String id(String shape, long dense) {
-        long id = shape.contains("wide") ? dense * 0x9E3779B97F4A7C15L >>> 1 : dense;
+        long id = shape.contains("wide") ? (dense * 0x9E3779B97F4A7C15L) >>> 1 : dense;
         return shape.contains("quoted") ? "\"" + id + "\"" : "" + id;
     }
 }

@@ -12,6 +12,7 @@ import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentBuffer {
     /** Row numbers share a long with a hash. */
     static final int MAX_ROWS = (1 << IdHash.SPARE_BITS) - 2;
+
+    /** A smaller segment is made sooner than another thread is woken. */
+    private static final int MIN_PREPARED_ROWS = 1 << 14;
 
     private final long number;
     private final long firstPosition;
@@ -47,27 +51,54 @@ final class SegmentBuffer {
     private final IntArrayList origins = new IntArrayList();
 
     private @Nullable LatestRows latest;
+    private @Nullable LatestRows unusedTable;
     private int newIds;
+
+    /** Whether it has more rows than were expected, so that its room says nothing of when it rolls. */
+    private boolean hasGrown;
+
+    private @Nullable AtomicReference<SegmentRoom> nextRoom;
 
     /** Written so that the compiler keeps the reads that fetch cache lines. */
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
     SegmentBuffer(long number, long firstPosition) {
-        this(number, firstPosition, 0, 0);
+        this(number, firstPosition, SegmentRoom.of(0, 0, false));
     }
 
-    private SegmentBuffer(long number, long firstPosition, int expectedRows, int expectedBytes) {
+    private SegmentBuffer(long number, long firstPosition, SegmentRoom room) {
         this.number = number;
         this.firstPosition = firstPosition;
-        bytes = new ByteWriter(expectedBytes);
-        offsets = new int[expectedRows];
-        marks = new long[expectedRows];
+        bytes = room.bytes();
+        offsets = room.offsets();
+        marks = room.marks();
+        unusedTable = room.table();
     }
 
     /** The empty segment after this one, with room for as much again. */
     SegmentBuffer next() {
-        return new SegmentBuffer(number + 1, nextPosition(), rows + rows / 8, bytes.size() + bytes.size() / 8);
+        SegmentRoom room = nextRoom == null ? null : nextRoom.get();
+        nextRoom = null;
+        unusedTable = null;
+        if (room == null || !room.suits(rows, bytes.size())) {
+            room = SegmentRoom.of(rows + rows / 8, bytes.size() + bytes.size() / 8, false);
+        }
+        return new SegmentBuffer(number + 1, nextPosition(), room);
+    }
+
+    /** See {@link clickledger.core.clicks.ids.IdIndex#prepareRoll}. */
+    @Nullable
+    Runnable prepareNext() {
+        int rowRoom = marks.length;
+        if (nextRoom != null || rowRoom < MIN_PREPARED_ROWS || hasGrown || rows < rowRoom / 3 * 2) {
+            return null;
+        }
+        int byteRoom = (int) ((long) bytes.size() * rowRoom / rows);
+        boolean withTable = isIndexed();
+        AtomicReference<SegmentRoom> made = new AtomicReference<>();
+        nextRoom = made;
+        return () -> made.set(SegmentRoom.of(rowRoom, byteRoom, withTable));
     }
 
     /** Copies an entry's attempts, which must then all be appended, and tells how far they have moved from their own array. */
@@ -246,7 +277,7 @@ final class SegmentBuffer {
 
     private RowTable index() {
         if (latest == null) {
-            latest = new LatestRows(marks.length);
+            latest = unusedTable == null ? new LatestRows(marks.length) : unusedTable;
         }
         return latest.follow(marks, rows, bytes.array(), offsets);
     }
@@ -258,6 +289,7 @@ final class SegmentBuffer {
         }
         if (rows + count > marks.length) {
             int capacity = Math.max(rows + count, 2 * marks.length);
+            hasGrown = true;
             marks = Arrays.copyOf(marks, capacity);
             offsets = Arrays.copyOf(offsets, capacity);
         }

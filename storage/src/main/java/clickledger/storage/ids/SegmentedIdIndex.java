@@ -227,6 +227,11 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
+    public @Nullable Runnable prepareRoll() {
+        return segments.open().prepareNext();
+    }
+
+    @Override
     public RawSegment segment(long number) {
         return segments.get(number);
     }

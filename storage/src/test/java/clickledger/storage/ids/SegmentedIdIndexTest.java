@@ -17,10 +17,13 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -151,6 +154,26 @@ class SegmentedIdIndexTest {
         }
         checked.checkAllIds();
         assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() < 600_000);
+    }
+
+    @Test
+    void aPreparedRollAllocatesLittleAndKeepsEveryAnswer() {
+        ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        checked.close();
+        checked = new CheckedIndex(CheckedIndex.settings(1_000_000, 1L << 30));
+        List<Long> allocated = new ArrayList<>();
+        for (int thousands : new int[] {40, 40, 40, 32, 32, 60}) {
+            for (int i = 0; i < thousands; i++) {
+                appendNew(1000);
+                Optional.ofNullable(checked.index.prepareRoll()).ifPresent(Runnable::run);
+            }
+            long before = thread.getCurrentThreadAllocatedBytes();
+            checked.index.roll();
+            allocated.add(thread.getCurrentThreadAllocatedBytes() - before);
+        }
+
+        checked.checkAllIds();
+        assertTrue(allocated.get(2) < 50_000 && allocated.get(3) > 400_000, allocated::toString);
     }
 
     @Test

@@ -142,6 +142,10 @@ public interface IdIndex extends AutoCloseable {
      */
     RawSegment roll();
 
+    /** Once in a large segment's last quarter, gives work for another thread that makes its {@link #roll} quick. It need not be run. */
+    @Nullable
+    Runnable prepareRoll();
+
     /** A rolled segment that the archive doesn't hold yet: the way to get it back after a restart. */
     RawSegment segment(long number);
 
