@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+
 import clickledger.core.io.DamagedFileException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -29,6 +30,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final OwnLoad load = new OwnLoad();
     private final EventLoopGroup peerThreads;
     private final NodeLoop loop;
+ private final Guests guests; 
 
     public LocalMachine(Path dataDir, Path configDir, Path bootDir, InstantSource wallClock) {
         data = new LocalDisk(dataDir);
@@ -37,9 +39,10 @@ public final class LocalMachine implements Machine, AutoCloseable {
         this.wallClock = wallClock;
         // Few, so that messages which arrive together are read in one wake-up.
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
-        peerThreads = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
-        loop = new OnEventLoop(peerThreads.next(), workers.blocking());
+        peerThreads = SocketLoop.group("peer", threadCount, SocketLoop::new);
+        SocketLoop first = (SocketLoop) peerThreads.next();
+        loop = new OnEventLoop(first, workers.blocking());
+        guests = Guests.of(first); 
     }
 
     @Override
@@ -65,7 +68,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     @Override
     public ReplicaLoop newReplicaLoop(
             String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
-        return new ThreadLoop(name, workers, onFailure, onDamage);
+        return new PooledLoop(loop, guests, workers, onFailure, onDamage);
     }
 
     @Override
@@ -138,7 +141,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         private <T> void run(Callable<T> work, CompletableFuture<T> outcome) {
             try {
                 T value = work.call();
-                execute(() -> outcome.complete(value));
+                LoopThread.runAndHelp(() -> execute(() -> outcome.complete(value)));
             } catch (Throwable failure) {
                 execute(() -> outcome.completeExceptionally(failure));
             }

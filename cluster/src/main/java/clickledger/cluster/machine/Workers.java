@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The threads that a node's replicas share.
  *
+ * @param replicas for the replicas' loops, at most one each
  * @param background for the replicas' own long computing and writing
  * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself,
  *     and none waits long for a cold disk.
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * @param blocking for work that mostly waits for a disk; each user bounds its own share
  */
 record Workers(
-        ExecutorService background,
+        ExecutorService replicas, ExecutorService background,
         ExecutorService queries,
         ExecutorService searches,
         ExecutorService decoders,
@@ -27,18 +28,18 @@ record Workers(
         implements AutoCloseable {
     static Workers create() {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new Workers(
+        return new Workers(Executors.newCachedThreadPool(LoopThread.factory("replica")),
                 bounded(named("background"), Math.max(4, cores), 65_536),
                 bounded(forUsers("query"), Math.max(24, cores), 4096),
                 bounded(forUsers("search"), Math.max(4, cores), 4096),
                 bounded(named("decoder"), Math.max(4, cores), 65_536),
-                Executors.newCachedThreadPool(named("blocking")));
+                Executors.newCachedThreadPool(LoopThread.factory("blocking")));
     }
 
     /** Interrupts nothing, since an interrupt closes the file channels that other threads use. */
     @Override
     public void close() {
-        background.shutdown();
+        replicas.shutdown(); background.shutdown();
         queries.shutdown();
         searches.shutdown();
         decoders.shutdown();

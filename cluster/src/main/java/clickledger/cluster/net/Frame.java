@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One message between nodes. {@link FrameCodec} puts it on a connection.
+ * One message between nodes. {@link FrameWriter} puts it on a connection.
  *
  * @param head the call's number, and the record as {@link Wire} encodes it
  * @param payloads the record's long byte arrays, for which the head has only their positions in this list. They are the

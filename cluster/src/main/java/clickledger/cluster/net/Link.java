@@ -56,6 +56,7 @@ final class Link {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Frame> unposted = new ArrayList<>();
     private @Nullable Channel channel;
+    private @Nullable FrameWriter writer;
     private @Nullable SilenceWatch watch;
     private boolean lookingUp;
     private boolean connected;
@@ -129,13 +130,13 @@ final class Link {
         if (channel == null) {
             connect();
         } else if (connected) {
-            send(channel, call);
+            transmit(call);
         }
     }
 
     private void post(Frame frame) {
         if (connected) {
-            write(Objects.requireNonNull(channel), frame);
+            write(frame);
             return;
         }
         unposted.add(frame);
@@ -170,13 +171,14 @@ final class Link {
                     @Override
                     protected void initChannel(Channel opened) {
                         channels.add(opened);
-                        if (tls != null) {
-                            opened.pipeline().addLast(tls.newHandler(opened.alloc()));
-                        }
-                        watch = new SilenceWatch(opened, hello, () -> !calls.isEmpty() || silences.get() > 0);
-                        opened.pipeline().addLast(watch);
-                        FrameCodec.addForCaller(opened);
-                        opened.pipeline().addLast(new Answers());
+                        PeerTransport.beginPipeline(opened, tls);
+                        writer = FrameWriter.of(opened, goneBytes -> unsentBytes.addAndGet(-goneBytes));
+                        watch = new SilenceWatch(
+                                opened,
+                                hello.toNode(),
+                                () -> greet(SilenceWatch.PROBE),
+                                () -> !calls.isEmpty() || silences.get() > 0);
+                        opened.pipeline().addLast(watch, FrameDecoder.forCaller(Link.this::receive));
                     }
                 })
                 .connect(found);
@@ -194,24 +196,29 @@ final class Link {
         connected = true;
         Objects.requireNonNull(watch).start();
         opened.closeFuture().addListener(_ -> ended());
-        opened.writeAndFlush(Frame.of(0, hello)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        List.copyOf(calls.values()).forEach(call -> send(opened, call));
-        unposted.forEach(frame -> write(opened, frame));
+        greet(NO_ANSWER);
+        calls.values().forEach(this::transmit);
+        unposted.forEach(this::write);
         unposted.clear();
     }
 
-    private void send(Channel to, Call call) {
+    private void greet(long callId) {
+        Frame frame = Frame.of(callId, hello);
+        unsentBytes.addAndGet(frame.sizeBytes());
+        Objects.requireNonNull(writer).write(frame);
+    }
+
+    private void transmit(Call call) {
         Frame frame = call.unsent;
         if (frame != null) {
             call.unsent = null;
-            write(to, frame);
+            write(frame);
         }
     }
 
-    private void write(Channel to, Frame frame) {
-        long sizeBytes = frame.sizeBytes();
-        to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
-        Objects.requireNonNull(watch).wrote(sizeBytes);
+    private void write(Frame frame) {
+        Objects.requireNonNull(writer).write(frame);
+        Objects.requireNonNull(watch).wrote(frame.sizeBytes());
     }
 
     private void unreachable() {
@@ -275,13 +282,7 @@ final class Link {
         }
     }
 
-    private final class Answers extends SimpleChannelInboundHandler<Frame> {
-        Answers() {
-            super(Frame.class);
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    private void receive(Frame frame) {
             if (frame.callId() == SilenceWatch.PROBE) {
                 silences.set(0);
                 Objects.requireNonNull(watch).answered();
@@ -312,9 +313,5 @@ final class Link {
             }
         }
 
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            PeerTransport.drop(context, cause);
-        }
-    }
+        
 }

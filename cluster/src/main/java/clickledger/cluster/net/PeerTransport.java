@@ -1,5 +1,10 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.machine.SharedBuffer;
+import clickledger.cluster.machine.SocketLoop;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.EventLoop;
+
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
@@ -23,6 +28,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,11 +85,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
                     @Override
                     protected void initChannel(Channel accepted) {
                         channels.add(accepted);
-                        if (tls != null) {
-                            accepted.pipeline().addLast(tls.server().newHandler(accepted.alloc()));
-                        }
-                        FrameCodec.addForCallee(accepted);
-                        accepted.pipeline().addLast(new Requests());
+                        beginPipeline(accepted, tls == null ? null : tls.server());
+                        accepted.pipeline().addLast(FrameDecoder.forCallee(new Requests(accepted)::receive));
                     }
                 })
                 .bind(address)
@@ -150,11 +153,21 @@ public final class PeerTransport implements Transport, AutoCloseable {
         channels.close().awaitUninterruptibly();
     }
 
-    static void drop(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
-            LOG.warn("dropping the peer connection {}: {}", context.channel().remoteAddress(), cause.toString());
+    
+    static void beginPipeline(Channel channel, @Nullable SslContext tls) {
+        if (tls == null) {
+            ((SocketLoop) channel.eventLoop()).readBuffer().serveReadsOf(channel);
+        } else {
+            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, SharedBuffer.BYTES));
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        var _ = context.close();
+    }
+
+    static void drop(Channel channel, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("dropping the peer connection {}: {}", channel.remoteAddress(), cause.toString());
+        }
+        var _ = channel.close();
     }
 
     private Link linkFor(int node, Request<?> request) {
@@ -197,41 +210,60 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
     /** Nobody is told of a failure, but one that is a fault here is logged. */
     private static void forget(CompletableFuture<?> answer) {
-        var _ = answer.handle((_, failure) -> Optional.ofNullable(failure).map(Deadlines::refusal));
+        if (answer.state() != Future.State.SUCCESS) {
+            var _ = answer.handle((_, failure) -> Optional.ofNullable(failure).map(Deadlines::refusal));
+        }
     }
 
-    private final class Requests extends SimpleChannelInboundHandler<Frame> {
+    private final class Requests {
+        private final EventLoop thread;
+        private final FrameWriter answers;
         private @Nullable Hello caller;
 
-        Requests() {
-            super(Frame.class);
+        Requests(Channel channel) {
+            thread = channel.eventLoop();
+            answers = FrameWriter.of(channel, _ -> {});
         }
 
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            if (!context.channel().isActive()) {
-                return;
-            }
+        void receive(Frame frame) {
             Hello from = caller;
             if (from == null) {
                 caller = greet(frame.message());
                 return;
             }
             long callId = frame.callId();
-            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame)
-                    .thenApply(Frame::message)
-                    .thenCompose(request -> {
-                        directory.admit(from, request);
-                        return dispatch(from.fromNode(), request);
-                    });
+            CompletableFuture<?> handled = handle(from, frame);
             if (callId == Link.NO_ANSWER) {
                 forget(handled);
-                return;
+            } else {
+                Futures.whenDone(handled, (answer, failure) -> send(frameOf(callId, answer, failure)));
             }
-            Futures.orLog(handled.thenApply(answer -> Frame.of(callId, answer))
-                    .exceptionally(failure -> refused(callId, Deadlines.refusal(failure)))
-                    .thenAccept(answer ->
-                            context.writeAndFlush(answer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE)));
+        }
+
+        private CompletableFuture<?> handle(Hello from, Frame frame) {
+            try {
+                Object request = frame.message();
+                directory.admit(from, request);
+                return dispatch(from.fromNode(), request);
+            } catch (RuntimeException | Error e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        private void send(Frame answer) {
+            if (thread.inEventLoop()) {
+                answers.write(answer);
+            } else if (!thread.isShuttingDown()) {
+                thread.execute(() -> answers.write(answer));
+            }
+        }
+
+        private static Frame frameOf(long callId, Object answer, @Nullable Throwable failure) {
+            try {
+                return failure == null ? Frame.of(callId, answer) : refused(callId, Deadlines.refusal(failure));
+            } catch (RuntimeException unsendable) {
+                return refused(callId, Deadlines.refusal(unsendable));
+            }
         }
 
         private static Frame refused(long callId, Refusal refusal) {
@@ -250,9 +282,6 @@ public final class PeerTransport implements Transport, AutoCloseable {
                     "this is node " + self + " of cluster " + clusterId + ", but the caller said " + message);
         }
 
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            drop(context, cause);
-        }
+        
     }
 }

@@ -27,7 +27,8 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private static final long SLOWEST_BYTES_PER_MS = 125;
 
     private final Channel channel;
-    private final Hello hello;
+    private final int toNode;
+ private final Runnable sendProbe;
     private final BooleanSupplier awaitsAnswers;
 
     /** For each unanswered probe, the bytes between it and the one before. */
@@ -39,9 +40,9 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     /** Counted in ticks, so that a pause of this process closes nothing. */
     private long silentMs;
 
-    SilenceWatch(Channel channel, Hello hello, BooleanSupplier awaitsAnswers) {
+    SilenceWatch(Channel channel, int toNode, Runnable sendProbe, BooleanSupplier awaitsAnswers) {
         this.channel = channel;
-        this.hello = hello;
+        this.toNode = toNode; this.sendProbe = sendProbe;
         this.awaitsAnswers = awaitsAnswers;
     }
 
@@ -85,7 +86,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
         }
         silentMs += TICK_MS;
         if (silentMs > PATIENCE_MS + probes.getFirst() / SLOWEST_BYTES_PER_MS) {
-            LOG.warn("a connection to node {} has passed nothing for {} ms, and is replaced", hello.toNode(), silentMs);
+            LOG.warn("a connection to node {} has passed nothing for {} ms, and is replaced", toNode, silentMs);
             gaveUp = true;
             // Past TLS, whose farewell would wait behind all that is stuck.
             var _ = channel.pipeline().firstContext().close();
@@ -96,6 +97,6 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private void probe() {
         probes.add(unprobedBytes);
         unprobedBytes = 0;
-        var _ = channel.writeAndFlush(Frame.of(PROBE, hello));
+        sendProbe.run();
     }
 }

@@ -1,5 +1,8 @@
 package clickledger.cluster.machine;
 
+import java.nio.file.Path;
+import java.time.InstantSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -15,8 +18,8 @@ class WorkersTest {
     @Test
     void aReplicasOwnWorkWaitsBehindNothingThatUsersAskForAndNoReadBehindSearches() {
         CompletableFuture<String> end = new CompletableFuture<>();
-        try (Workers workers = Workers.create()) {
-            ThreadLoop loop = new ThreadLoop("click-0", workers, _ -> {}, _ -> {});
+        try (LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system())) {
+            ReplicaLoop loop = machine.newReplicaLoop("click-0", _ -> {}, _ -> {});
             List<CompletableFuture<String>> searches = IntStream.range(0, MORE_THAN_THREADS)
                     .mapToObj(_ -> loop.search(end::join))
                     .toList();
@@ -26,7 +29,7 @@ class WorkersTest {
                     .mapToObj(_ -> loop.query(end::join))
                     .toList();
             IntStream.range(0, MORE_THAN_THREADS)
-                    .forEach(_ -> workers.decoders().execute(end::join));
+                    .forEach(_ -> machine.decoders().execute(end::join));
             assertThat(loop.background(() -> "published")).succeedsWithin(PATIENCE);
 
             end.complete("done");

@@ -1,53 +1,59 @@
 package clickledger.core.clicks;
 
+
 /**
- * Decides when the next log entry leaves. An entry costs as much CPU as a thousand clicks, so a small one waits for more
- * while more keeps coming. A client that sends one request at a time gains nothing by that wait, and is spared it. Busy
- * gateways all send on the same beat, so an entry that is worth its cost waits only for the rest of that beat's messages.
+ * Decides when the next log entry leaves. An entry costs as much CPU as a thousand clicks. Busy gateways all send on the same beat, so
+ * an entry waits for as many messages as the last beats brought, and no longer. Where messages come one at a time, it leaves at once.
  */
 final class Linger {
-    /** Before a small entry, since the last one. */
-    private static final long SHORTEST_MS = 10;
-
-    private static final long LONGEST_MS = 25;
-
-    /** After this long with no request, none is taken to be coming. */
-    private static final long LULL_MS = 8;
-
     /** How far apart the messages of one beat arrive. */
     private static final long GATHER_MS = 2;
 
-    /** About 200 clicks. */
-    private static final int WORTHWHILE_BYTES = 7 << 10;
+    /** How long after the last beat the next one is still expected. */
+    private static final long NEXT_BEAT_MS = 12;
 
-    private static final long NEVER = Long.MAX_VALUE;
+    /** After this long with no message, the last beats say nothing. */
+    private static final long LULL_MS = 100;
 
-    private long proposedMs;
-    private long arrivedMs;
-    private long gatheredMs = NEVER;
+    private long beatMs;
+    private int messages;
+    private int lastMessages;
+    private int earlierMessages;
+    private int expectedMessages;
 
     Linger(long nowMs) {
-        proposedMs = nowMs - LONGEST_MS;
-        arrivedMs = proposedMs;
+        beatMs = nowMs - LULL_MS;
     }
 
-    void arrived(long nowMs, long queuedBytes) {
-        arrivedMs = nowMs;
-        if (queuedBytes >= WORTHWHILE_BYTES && gatheredMs == NEVER) {
-            gatheredMs = nowMs + GATHER_MS;
+    /** A message of clicks has come. */
+    void arrived(long nowMs) {
+        if (nowMs - beatMs >= LULL_MS) {
+            messages = 0;
+            lastMessages = 0;
         }
+        if (nowMs - beatMs > GATHER_MS) {
+            expectedMessages = median(messages, lastMessages, earlierMessages);
+            earlierMessages = lastMessages;
+            lastMessages = messages;
+            messages = 0;
+            beatMs = nowMs;
+        }
+        messages++;
     }
 
-    /** Whatever did not fit into the entry has waited already. */
-    void proposed(long nowMs, long queuedBytes) {
-        proposedMs = nowMs;
-        gatheredMs = queuedBytes > 0 ? nowMs : NEVER;
+    /**
+     * When to propose, unless more arrives before then. Verdicts and ticks ride with the next clicks, if those are sure to come soon.
+     *
+     * @param waitingSinceMs when the oldest of what waits came
+     */
+    long dueMs(boolean hasClicks, long waitingSinceMs) {
+        if (!hasClicks) {
+            return beatMs + NEXT_BEAT_MS;
+        }
+        return messages >= expectedMessages ? waitingSinceMs : Math.min(beatMs, waitingSinceMs) + GATHER_MS;
     }
 
-    /** When to propose, unless more arrives before then. */
-    long dueMs() {
-        return gatheredMs != NEVER
-                ? gatheredMs
-                : Math.clamp(arrivedMs + LULL_MS, proposedMs + SHORTEST_MS, proposedMs + LONGEST_MS);
+    private static int median(int a, int b, int c) {
+        return Math.clamp(a, Math.min(b, c), Math.max(b, c));
     }
 }

@@ -57,7 +57,7 @@ final class Proposer {
     private boolean inFlight;
     private boolean tickDue;
     private boolean verdictsFirst;
-    private long queuedBytes;
+    private long waitingSinceMs;
     private long timerMs = Long.MIN_VALUE;
 
     Proposer(
@@ -80,13 +80,18 @@ final class Proposer {
     }
 
     void add(Pending pending) {
+        if (queue.isEmpty()) {
+            waitingSinceMs = loop.elapsedMs();
+        }
         (pending instanceof Pending.Verdicts ? verdictQueue : queue).add(pending);
-        queuedBytes += pending.bytes();
-        linger.arrived(loop.elapsedMs(), queuedBytes);
+        if (pending instanceof Pending.Attempts) {
+            linger.arrived(loop.elapsedMs());
+        }
         if (term.hasEnded()) {
             stop();
-        } else {
-            pump();
+        } else if (!inFlight) {
+            // After the requests that came with this one.
+            term.execute(this::pump);
         }
     }
 
@@ -140,7 +145,7 @@ final class Proposer {
             return;
         }
         long nowMs = loop.elapsedMs();
-        long dueMs = linger.dueMs();
+        long dueMs = linger.dueMs(!queue.isEmpty(), waitingSinceMs);
         if (dueMs > nowMs) {
             if (timerMs <= nowMs || timerMs > dueMs) {
                 timerMs = dueMs;
@@ -163,7 +168,7 @@ final class Proposer {
         verdictsFirst = !verdictsFirst;
         int bytes = verdictsFirst ? take(verdictQueue, MAX_JOINED_VERDICT_BYTES, 0, taken) : 0;
         bytes = take(queue, maxJoinedBytes, bytes, taken);
-        queuedBytes -= verdictsFirst ? bytes : take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken);
+        if (!verdictsFirst) { take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken); }
         return taken;
     }
 
@@ -196,7 +201,7 @@ final class Proposer {
         }
         inFlight = true;
         tickDue = false;
-        linger.proposed(loop.elapsedMs(), queuedBytes);
+        
         loop.orStop(context.propose(entry).handle((outcome, failure) -> {
             inFlight = false;
             if (outcome instanceof Writes.Outcome stored) {

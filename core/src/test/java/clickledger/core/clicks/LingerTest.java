@@ -1,39 +1,60 @@
 package clickledger.core.clicks;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
 
 class LingerTest {
     private final Linger linger = new Linger(0);
 
     @Test
-    void aSmallRequestLeavesAtOnceAfterAQuietTime() {
-        linger.arrived(100, 40);
-        assertThat(linger.dueMs()).isLessThanOrEqualTo(100);
+    void messagesThatComeOneAtATimeLeaveAtOnce() {
+        for (long nowMs = 100; nowMs < 200; nowMs += 4) {
+            linger.arrived(nowMs);
+            assertThat(linger.dueMs(true, nowMs)).isEqualTo(nowMs);
+        }
     }
 
     @Test
-    void smallRequestsWaitWhileMoreKeepComingButNotForEver() {
-        linger.proposed(100, 0);
-        linger.arrived(105, 40);
-        assertThat(linger.dueMs()).isEqualTo(113);
-        linger.arrived(112, 80);
-        linger.arrived(119, 120);
-        assertThat(linger.dueMs()).isEqualTo(125);
+    void anEntryWaitsForTheRestOfItsBeatButNotForEver() {
+        beatsOfThreeUntil(200);
+
+        linger.arrived(200);
+        linger.arrived(201);
+        assertThat(linger.dueMs(true, 200)).isEqualTo(202);
+        linger.arrived(201);
+        assertThat(linger.dueMs(true, 200)).isEqualTo(200);
     }
 
     @Test
-    void aWorthwhileEntryWaitsOnlyForTheRestOfItsBeat() {
-        linger.proposed(100, 0);
-        linger.arrived(103, 10_000);
-        linger.arrived(104, 20_000);
-        assertThat(linger.dueMs()).isEqualTo(105);
+    void oneChanceMeetingMakesNobodyWait() {
+        for (long nowMs : new long[] {100, 104, 108, 108, 112}) {
+            linger.arrived(nowMs);
+        }
+        assertThat(linger.dueMs(true, 112)).isEqualTo(112);
     }
 
     @Test
-    void whatDidNotFitFollowsAtOnce() {
-        linger.proposed(100, 40);
-        assertThat(linger.dueMs()).isEqualTo(100);
+    void aMessageLeavesAtOnceAfterALull() {
+        beatsOfThreeUntil(200);
+
+        linger.arrived(400);
+        assertThat(linger.dueMs(true, 400)).isEqualTo(400);
+    }
+
+    @Test
+    void verdictsAndTicksWaitOnlyForClicksThatAreExpected() {
+        assertThat(linger.dueMs(false, 0)).isLessThanOrEqualTo(0);
+
+        beatsOfThreeUntil(200);
+        assertThat(linger.dueMs(false, 196)).isEqualTo(207);
+    }
+
+    private void beatsOfThreeUntil(long endMs) {
+        for (long nowMs = 100; nowMs < endMs; nowMs += 5) {
+            linger.arrived(nowMs);
+            linger.arrived(nowMs);
+            linger.arrived(nowMs + 1);
+        }
     }
 }

@@ -30,12 +30,12 @@ final class Body {
         private byte[] bytes = EMPTY;
     }
 
-    Body(HttpRequest head, int maxBytes, MemoryBudget.Lease lease, @Nullable Spare spare) {
+    /** @param declared the length that the head gives, or -1 */
+ Body(String encoding, long declared, int maxBytes, MemoryBudget.Lease lease, @Nullable Spare spare) {
         this.spare = spare;
         this.lease = lease;
         this.maxBytes = maxBytes;
-        gzipped = isGzip(head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity"));
-        long declared = KnownHead.contentLength(head);
+        gzipped = isGzip(encoding);
         if (declared > maxBytes) {
             throw tooLarge();
         }

@@ -16,15 +16,14 @@ public final class Call {
     private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
 
     private final Exchange exchange;
-    private final Exchange.Asked asked;
+    private final RequestHead head;
     private final Bytes body;
     private final NetworkLoop loop;
     private final Runnable tokenCheck;
 
     /** @param tokenCheck throws a {@link Problem} once the caller's token no longer holds */
     Call(Exchange exchange, Bytes body, NetworkLoop loop, Runnable tokenCheck) {
-        asked = Objects.requireNonNull(exchange.asked);
-        exchange.asked = null;
+        head = Objects.requireNonNull(exchange.head); exchange.head = null;
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;
@@ -60,7 +59,7 @@ public final class Call {
     }
 
     public @Nullable String header(CharSequence name) {
-        return asked.head().headers().get(name);
+        return head.headers().get(name);
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */
@@ -83,7 +82,7 @@ public final class Call {
         if (variable != null) {
             return variable;
         }
-        List<String> values = asked.uri().parameters().getOrDefault(name, List.of());
+        List<String> values = head.uri().parameters().getOrDefault(name, List.of());
         return values.isEmpty() || values.getFirst().isEmpty() ? null : values.getFirst();
     }
 

@@ -242,6 +242,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (inputEnded) {
                 next.clientLeft(true);
             }
+            if (next.takesBatches()) {
+                loop.beat.writeBegins();
+            }
             Futures.orLog(
                     dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop::unlessStopped));
         }
@@ -250,6 +253,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void answered(Exchange exchange, Reply reply) {
         exchange.answer(reply);
+        if (exchange.takesBatches() && reply.status() == 200) {
+            loop.beat.writeWasStored(System.nanoTime() - exchange.startNs);
+        }
         if (started.size() == 1) {
             advance();
         } else {
@@ -257,23 +263,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean sendAnswered() {
+    /** Says whether a flush is needed. */
+ private boolean sendAnswered() {
         boolean wrote = false;
-        while (!streaming && !started.isEmpty() && started.getFirst().stage == Stage.ANSWERED) {
+        while (!streaming && isNextAnswered()) {
             Exchange exchange = started.removeFirst();
             Reply reply = Objects.requireNonNull(exchange.reply);
             dispatcher.record(exchange, reply.status());
             streaming = reply.rest() != null;
             unsentAnswers++;
             exchange.keepAlive &= !(leaving && started.isEmpty());
-            ChannelFuture sent = writer.write(exchange, reply);
+            ChannelFuture sent = writer.write(exchange, reply, isNextAnswered());
             if (!exchange.keepAlive) {
                 dropLaterRequests();
             }
-            sent.addListener(result -> sent(exchange, result.isSuccess()));
-            wrote = true;
+            if (sent.isSuccess()) {
+                sent(exchange, true);
+            } else {
+                sent.addListener(result -> sent(exchange, result.isSuccess()));
+                wrote = true;
+            }
         }
         return wrote;
+    }
+
+    private boolean isNextAnswered() {
+        return !started.isEmpty() && started.getFirst().stage == Stage.ANSWERED;
     }
 
     private void sent(Exchange exchange, boolean whole) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    private static final String BEARER = "Bearer ";
+    
     /** A network thread serves many connections, so more than a millisecond or two of parsing is done elsewhere. */
     private static final int INLINE_BODY_BYTES = 512 << 10;
 
@@ -74,7 +74,7 @@ final class Dispatcher {
         Exchange exchange = new Exchange(head, (write ? bodies : reads).new Lease());
         try {
             if (head.decoderResult().isSuccess()) {
-                route(exchange, loop, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+                route(exchange, KnownHead.contentLength(head), loop, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
             }
         } catch (RuntimeException e) {
             exchange.answer(replyTo(exchange, e));
@@ -110,13 +110,13 @@ final class Dispatcher {
         audit.record(exchange, status);
     }
 
-    private void route(Exchange exchange, NetworkLoop loop, int overheadBytes) {
+    private void route(Exchange exchange, long declaredBytes, NetworkLoop loop, int overheadBytes) {
         String why = refusal;
         if (why != null) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, why);
         }
-        HttpRequest head = Objects.requireNonNull(exchange.asked).head();
-        String path = pathOf(exchange.asked.uri());
+        RequestHead head = Objects.requireNonNull(exchange.head);
+        String path = pathOf(head.uri());
         RouteTable.Match match = router.match(path);
         if (match == null) {
             throw Problem.notFound("there is nothing at this path; /openapi.json lists the routes");
@@ -135,28 +135,26 @@ final class Dispatcher {
         exchange.route = route;
         exchange.variables = match.variables();
         if (!route.isOpen()) {
-            exchange.caller = identify(exchange, route, head);
+            exchange.caller = identify(exchange, route, head.token());
             authorize(exchange.caller, route, match.variables().get("advertiser"));
-            RequestCheck.checkQuery(exchange.asked.uri(), route.parameters());
+            RequestCheck.checkQuery(head.uri(), route.parameters());
             exchange.lease.assignTo(exchange.caller);
             exchange.lease.take(overheadBytes);
         }
         if (route.admission() != null) {
             route.admission().accept(Objects.requireNonNull(exchange.caller));
         }
-        exchange.body = new Body(
-                head,
+        exchange.body = new Body(head.encoding(), declaredBytes,
                 route.isOpen() ? 0 : route.maxBodyBytes(),
                 exchange.lease,
                 route.takesBatches() ? loop.spareBody : null);
     }
 
-    private Caller identify(Exchange exchange, Route route, HttpRequest head) {
-        String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    private Caller identify(Exchange exchange, Route route, @Nullable String token) {
+ if (token == null) {
             throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
         }
-        String token = authorization.substring(BEARER.length()).strip();
+        
         Caller caller = route.diagnoses() ? authenticator.identifyToDiagnose(token) : authenticator.identify(token);
         if (caller == null) {
             String name = authenticator.revokedName(token);
@@ -178,9 +176,9 @@ final class Dispatcher {
 
     private CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
         Route route = Objects.requireNonNull(exchange.route);
-        HttpRequest head = Objects.requireNonNull(exchange.asked).head();
+        String token = Objects.requireNonNull(exchange.head).token();
         RequestCheck.checkBody(body, route);
-        Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, head));
+        Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, token));
         if (!route.method().equals(HttpMethod.GET) && !route.costly()) {
             call.requireToken();
             return route.handler().handle(call);

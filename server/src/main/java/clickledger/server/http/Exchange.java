@@ -22,8 +22,7 @@ final class Exchange {
         ANSWERED
     }
 
-    /** A request as it came, which is many objects and is not needed for the answer. */
-    record Asked(HttpRequest head, QueryStringDecoder uri) {}
+    
 
     /** A client that closes its connection looks like one that has only ended its input, and which may wait for a quick answer. */
     private static final long HALF_CLOSED_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -44,9 +43,8 @@ final class Exchange {
 
     Map<String, String> variables = Map.of();
 
-    /** Null once the handler has it, or it is refused. */
-    @Nullable
-    Asked asked;
+    /** Null once the handler has it, or it is refused: it is many objects, and the answer needs none. */
+ @Nullable RequestHead head;
 
     @Nullable
     Route route;
@@ -69,22 +67,21 @@ final class Exchange {
     private volatile long abandonedAtNs;
     private volatile boolean leaving;
 
-    Exchange(HttpRequest head, MemoryBudget.Lease lease) {
+    Exchange(HttpRequest request, MemoryBudget.Lease lease) {
         this.lease = lease;
-        asked = new Asked(
-                head, QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(asUtf8(head.uri()))));
+        head = RequestHead.of(request);
         headOnly = head.method().equals(HttpMethod.HEAD);
-        version = head.protocolVersion();
-        endMark = head.headers().get(ReplyWriter.END_MARK);
-        keepAlive = HttpUtil.isKeepAlive(head);
-        owesContinue = HttpUtil.is100ContinueExpected(head);
+        version = request.protocolVersion();
+        endMark = head.endMark();
+        keepAlive = head.keepAlive();
+        owesContinue = head.expectsContinue();
     }
 
     void answer(Reply answer) {
         stage = Stage.ANSWERED;
         reply = answer;
         body = null;
-        asked = null;
+        head = null;
         lease.release();
         leaving = false;
         if (room == null) {
@@ -125,15 +122,5 @@ final class Exchange {
         return route != null && route.takesBatches();
     }
 
-    /** Netty reads each byte as a character, but what curl sends unescaped is UTF-8. */
-    private static String asUtf8(String target) {
-        return new String(target.getBytes(ISO_8859_1), UTF_8);
-    }
-
-    /** Proxies may send the whole URL. */
-    private static String originForm(String target) {
-        int host = target.startsWith("/") ? -1 : target.indexOf("://");
-        int path = host < 0 ? -1 : target.indexOf('/', host + "://".length());
-        return path < 0 ? target : target.substring(path);
-    }
+    
 }

@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.SocketLoop;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a route table over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
-    /** Few, since a busy thread is woken less often for the same work. */
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    /** One that has little to do is seldom woken, since others take its turns. */
+    private static final int THREADS = Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), 1, 6);
 
     private static final AttributeKey<ConnectionTable.Seat> SEAT = AttributeKey.valueOf("seat");
     private static final int BACKLOG = 16_384;
@@ -41,6 +43,10 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService largeBodies = pool("http-large-", MAX_WAITING_LARGE_BODIES);
     /** A handshake takes as long as dozens of requests, and they come in thousands when another node fails. */
     private final ExecutorService handshakes = pool("http-tls-", MAX_WAITING_HANDSHAKES);
+
+    private final Beat beat;
+    /** Apart, so that a flood of new connections is not taken a few on each beat. */
+    private final EventLoopGroup acceptor = SocketLoop.group("http-accept", 1, SocketLoop::new);
 
     private final EventLoopGroup loops;
     private final Dispatcher dispatcher;
@@ -57,7 +63,7 @@ public final class HttpServer implements AutoCloseable {
     /**
      * What a server serves.
      *
-     * @param beatMs how long a {@link NetworkLoop}'s round is under load
+     * @param beatMs how long a round is under load; see {@link Beat}
      */
     public record Service(List<Route> routes, Authenticator authenticator, Observer observer, long beatMs) {}
 
@@ -66,12 +72,13 @@ public final class HttpServer implements AutoCloseable {
         this.limits = limits;
         this.tls = tls;
         table = new ConnectionTable(limits.connections());
-        loops = NetworkLoop.group(THREADS, service.beatMs());
+        beat = new Beat(service.beatMs());
+        loops = SocketLoop.group("http", THREADS, (group, name) -> new NetworkLoop(group, name, beat));
         pipelines = new PipelineBudget(limits.answerBytes() / 4);
         dispatcher = new Dispatcher(service, limits, largeBodies);
         connections = new DefaultChannelGroup(loops.next(), true);
         ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
+                .group(acceptor, loops)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
@@ -145,19 +152,22 @@ public final class HttpServer implements AutoCloseable {
         ConnectionTable.Seat seat = channel.attr(SEAT).get();
         channel.closeFuture().addListener(_ -> table.closed(seat));
         connections.add(channel);
-        if (tls != null) {
+        NetworkLoop loop = (NetworkLoop) channel.eventLoop();
+        if (tls == null) {
+            loop.readBuffer().serveReadsOf(channel);
+        } else {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
         channel.pipeline().addLast(new HttpResponseEncoder());
         Connection connection = new Connection(channel, seat, dispatcher, pipelines, limits);
-        KnownHead.Table heads = ((NetworkLoop) channel.eventLoop()).knownHeads;
-        channel.pipeline().addLast(new RequestDecoder(heads, connection::bytesArrived), connection);
+        
+        channel.pipeline().addLast(new RequestDecoder(loop.knownHeads, connection::bytesArrived), connection);
     }
 
     private void stopThreads() {
         largeBodies.shutdown();
-        handshakes.shutdown();
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        handshakes.shutdown(); beat.close(); acceptor.shutdownGracefully().awaitUninterruptibly();
+        loops.shutdownGracefully().awaitUninterruptibly();
     }
 
     private static ExecutorService pool(String name, int maxWaiting) {

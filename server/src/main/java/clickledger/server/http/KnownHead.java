@@ -32,14 +32,16 @@ final class KnownHead {
     private final ByteBuf beforeDigits;
     private final ByteBuf afterDigits;
     private final String uri;
-    private final HttpHeaders headers;
+    private final RequestHead head;
 
     /** A request with a known head. Its headers are shared, so they lack the length, and must not be changed. */
     static final class Repeat extends DefaultHttpRequest {
-        final int bodyBytes;
+        final RequestHead head;
+ final int bodyBytes;
 
         private Repeat(KnownHead known, int bodyBytes) {
-            super(HttpVersion.HTTP_1_1, HttpMethod.POST, known.uri, known.headers, false);
+            super(HttpVersion.HTTP_1_1, HttpMethod.POST, known.uri, known.head.headers(), false);
+ head = known.head;
             this.bodyBytes = bodyBytes;
         }
     }
@@ -78,11 +80,12 @@ final class KnownHead {
         }
     }
 
-    private KnownHead(String beforeDigits, String afterDigits, HttpRequest head) {
+    private KnownHead(String beforeDigits, String afterDigits, HttpRequest first) {
         this.beforeDigits = Unpooled.wrappedBuffer(beforeDigits.getBytes(ISO_8859_1));
         this.afterDigits = Unpooled.wrappedBuffer(afterDigits.getBytes(ISO_8859_1));
-        uri = head.uri();
-        headers = head.headers().copy().remove(HttpHeaderNames.CONTENT_LENGTH);
+        uri = first.uri();
+        HttpHeaders headers = first.headers().copy().remove(HttpHeaderNames.CONTENT_LENGTH);
+        head = RequestHead.of(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, uri, headers, false));
     }
 
     /** The length that any request declares, or -1. */

@@ -1,42 +1,26 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.SocketLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
-/** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
-public final class NetworkLoop extends SingleThreadIoEventLoop {
+/** A loop for clients' connections, and what they share. */
+public final class NetworkLoop extends SocketLoop {
     final Body.Spare spareBody = new Body.Spare();
     final KnownHead.Table knownHeads = new KnownHead.Table();
+    final Beat.Share beat;
 
-    private final Executor endOfRound = this::atEndOfRound;
-
-    private NetworkLoop(IoEventLoopGroup group, Executor thread, IoHandlerFactory io) {
-        super(group, thread, io);
-    }
-
-    static EventLoopGroup group(int threads, long beatMs) {
-        return new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory("http", true), executor -> new PacedIo(executor, beatMs)) {
-            @Override
-            protected IoEventLoop newChild(Executor thread, IoHandlerFactory io, Object... unused) {
-                return new NetworkLoop(this, thread, io);
-            }
-        };
+    NetworkLoop(EventLoopGroup group, String name, Beat beat) {
+        super(group, name);
+        this.beat = beat.new Share(this);
     }
 
     /**
-     * Runs tasks on this thread once the round's requests have been read: on the next beat under load, and otherwise
-     * as soon as the sockets are drained. Safe for any thread, and always the same object.
+     * Runs the task, on any of the server's loops, once the round's requests have been read: on the next beat under load, and
+     * otherwise at the end of this turn. For any thread.
      */
-    public Executor endOfRound() {
-        return endOfRound;
+    public void atEndOfRound(Runnable task) {
+        beat.atEndOfRound(task);
     }
 
     /** A server that has stopped has closed its connections, so nobody waits for what comes later. */
@@ -47,14 +31,6 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
             if (!isShuttingDown()) {
                 throw e;
             }
-        }
-    }
-
-    private void atEndOfRound(Runnable task) {
-        if (inEventLoop()) {
-            ((PacedIo) ioHandler()).atEndOfRound(() -> safeExecute(task));
-        } else {
-            execute(() -> atEndOfRound(task));
         }
     }
 }

@@ -1,5 +1,10 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.SharedBuffer;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -28,6 +33,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,32 +49,48 @@ final class ReplyWriter {
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
-    private static final byte[] USUAL_HEAD =
-            ("HTTP/1.1 200 OK\r\ncontent-type: " + Json.CONTENT_TYPE + "\r\ncontent-length: ").getBytes(US_ASCII);
+    private static final byte[] STORED_HEAD = usualHead(HttpResponseStatus.OK, Json.CONTENT_TYPE, "");
+    private static final byte[] OVERLOADED_HEAD =
+            usualHead(HttpResponseStatus.TOO_MANY_REQUESTS, Problem.CONTENT_TYPE, "retry-after: 1\r\n");
 
     private final Channel channel;
     /** What is written here is not seen by Netty's encoder. */
     private final ChannelHandlerContext pastEncoder;
 
+    private final SharedBuffer buffers;
+
+    /** Null under TLS. */
+    private final @Nullable SocketChannel bareSocket;
+
     private long untakenBytes;
     private long untakenSinceMs;
     private long queuedBytesAtCheck;
 
-    /** The channel has its encoder already. */
+    /** The channel has its encoder, and any TLS, already. */
     ReplyWriter(Channel channel) {
         this.channel = channel;
         pastEncoder = channel.pipeline().context(HttpResponseEncoder.class);
+        buffers = ((NetworkLoop) channel.eventLoop()).writeBuffer();
+        bareSocket = channel.pipeline().get(SslHandler.class) == null
+                ? (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch()
+                : null;
     }
 
     void writeContinue() {
-        channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+        send(channel, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0)
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
-    /** Completes when the whole answer has left. The caller flushes. */
-    ChannelFuture write(Exchange exchange, Reply reply) {
-        if (isUsual(exchange, reply)) {
-            return send(pastEncoder, encodeUsual(reply.body()), reply.body().length);
+    /**
+     * Completes when the whole answer has left. Unless it has, the caller flushes.
+     *
+     * @param moreFollow whether further answers can share that flush
+     */
+    ChannelFuture write(Exchange exchange, Reply reply, boolean moreFollow) {
+        byte[] head = usualHeadOf(exchange, reply);
+        if (head != null) {
+            ByteBuf whole = encodeUsual(head, reply.body());
+            return !moreFollow && leavesAtOnce(whole) ? channel.newSucceededFuture() : send(pastEncoder, whole, reply.body().length);
         }
         HttpResponseStatus status = HttpResponseStatus.valueOf(reply.status());
         Reply.Chunks rest = reply.rest();
@@ -168,23 +190,43 @@ final class ReplyWriter {
         });
     }
 
-    /** Whether it answers a batch, and needs no headers but its type and length. */
-    private static boolean isUsual(Exchange exchange, Reply reply) {
-        return exchange.takesBatches()
+    /** Goes past Netty's queue while that is empty. Whatever the socket doesn't take stays in the buffer. */
+    private boolean leavesAtOnce(ByteBuf answer) {
+        if (bareSocket == null || untakenBytes > 0) {
+            return false;
+        }
+        try {
+            answer.readBytes(bareSocket, answer.readableBytes());
+        } catch (IOException _) {
+            // Netty's own write meets the same failure, and closes the channel.
+            return false;
+        }
+        return !answer.isReadable() && answer.release();
+    }
+
+    /** Null unless it is one of the two answers that batches get by the thousand. */
+    private static byte @Nullable [] usualHeadOf(Exchange exchange, Reply reply) {
+        boolean plain = exchange.takesBatches()
                 && exchange.keepAlive
                 && exchange.version.isKeepAliveDefault()
-                && reply.status() == 200
                 && reply.rest() == null
-                && reply.headers().isEmpty()
-                && reply.contentType().equals(Json.CONTENT_TYPE);
+                && reply.headers().isEmpty();
+        if (plain && reply.status() == 200 && reply.contentType().equals(Json.CONTENT_TYPE)) {
+            return STORED_HEAD;
+        }
+        return plain && reply.status() == 429 && reply.contentType().equals(Problem.CONTENT_TYPE) ? OVERLOADED_HEAD : null;
+    }
+
+    /** It ends where the body's length is to follow. */
+    private static byte[] usualHead(HttpResponseStatus status, String contentType, String moreLines) {
+        return ("HTTP/1.1 " + status + "\r\ncontent-type: " + contentType + "\r\n" + moreLines + "content-length: ").getBytes(US_ASCII);
     }
 
     /** One buffer that the socket takes as it is. */
-    private ByteBuf encodeUsual(byte[] body) {
+    private ByteBuf encodeUsual(byte[] head, byte[] body) {
         byte[] length = (body.length + "\r\n\r\n").getBytes(US_ASCII);
-        return channel.alloc()
-                .ioBuffer(USUAL_HEAD.length + length.length + body.length)
-                .writeBytes(USUAL_HEAD)
+        return buffers.take(channel.alloc(), head.length + length.length + body.length)
+                .writeBytes(head)
                 .writeBytes(length)
                 .writeBytes(body);
     }

@@ -1,5 +1,8 @@
 package clickledger.server.http;
 
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -49,22 +52,31 @@ final class RequestDecoder extends HttpRequestDecoder {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         bytesArrived.run();
-        super.channelRead(context, bytes);
+        ByteBuf in = (ByteBuf) bytes;
+        try {
+            while (in.isReadable() && actualReadableBytes() == 0) {
+                HttpObject part = decodeKnown(in);
+                if (part == null) {
+                    break;
+                }
+                context.fireChannelRead(part);
+            }
+            if (in.isReadable()) {
+                // Netty keeps what it can't decode yet, and all connections of the loop read into this buffer.
+                super.channelRead(context, context.alloc().buffer(in.readableBytes()).writeBytes(in));
+            }
+        } finally {
+            in.release();
+        }
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
-        if (bodyBytesLeft > 0) {
-            readBody(in, out);
-            return;
-        }
-        KnownHead.Repeat repeat = nettyIsIdle && known != null ? known.readRepeat(in) : null;
-        if (repeat == null) {
+        HttpObject part = decodeKnown(in);
+        if (part == null) {
             decodeByNetty(context, in, out);
         } else {
-            unusedHeads = 0;
-            bodyBytesLeft = repeat.bodyBytes;
-            out.add(repeat);
+            out.add(part);
         }
     }
 
@@ -82,14 +94,26 @@ final class RequestDecoder extends HttpRequestDecoder {
         return super.splitHeaderName(line, start, length);
     }
 
-    private void readBody(ByteBuf in, List<Object> out) {
+    /** The next part of a request with the known head, or null if the bytes are for Netty. */
+    private @Nullable HttpObject decodeKnown(ByteBuf in) {
+        if (bodyBytesLeft > 0) {
+            return readBody(in);
+        }
+        KnownHead.Repeat repeat = nettyIsIdle && known != null ? known.readRepeat(in) : null;
+        if (repeat != null) {
+            unusedHeads = 0;
+            bodyBytesLeft = repeat.bodyBytes;
+        }
+        return repeat;
+    }
+
+    private HttpContent readBody(ByteBuf in) {
         int length = Math.min(Math.min(bodyBytesLeft, MAX_CHUNK_BYTES), in.readableBytes());
         bodyBytesLeft -= length;
         ByteBuf piece = in.readRetainedSlice(length);
-        out.add(
-                bodyBytesLeft > 0
+        return bodyBytesLeft > 0
                         ? new DefaultHttpContent(piece)
-                        : new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE));
+                        : new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE);
     }
 
     private void decodeByNetty(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {

@@ -73,7 +73,7 @@ final class Intake<P extends Part> {
 
         Results results = new Results(batch.parts().size(), batch.invalid());
         batch.parts().forEach(routed -> routed.part().reportTo(results));
-        coalescer.add(batch.parts(), call.loop().endOfRound());
+        coalescer.add(batch.parts(), call.loop()::atEndOfRound);
         int items = batch.items();
         return results.all().thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }

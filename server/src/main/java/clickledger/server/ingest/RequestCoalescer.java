@@ -7,8 +7,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
- * Joins the parts of many HTTP requests into one message for each click shard. The messages leave when the last of the
- * network threads that have brought parts ends its round. Safe for any thread.
+ * Joins the parts of many HTTP requests into one message for each click shard. The messages leave when the round ends. Safe for any thread.
  */
 final class RequestCoalescer<P extends Part> {
     private final List<ShardQueue<P>> queues;
@@ -17,8 +16,7 @@ final class RequestCoalescer<P extends Part> {
     private final Object sending = new Object();
 
     // Guarded by this.
-    private final Set<Executor> gathering = new HashSet<>();
-    private final Set<Executor> ended = new HashSet<>();
+    private boolean awaitsEndOfRound;
     private List<ParsedBatch.Routed<P>> gathered = new ArrayList<>();
 
     RequestCoalescer(List<ShardQueue<P>> queues) {
@@ -28,9 +26,9 @@ final class RequestCoalescer<P extends Part> {
     /**
      * The outcome of each part completes in any case.
      *
-     * @param thread stands for the network thread, and runs a task at the end of its round
+     * @param endOfRound runs a task when the round ends
      */
-    synchronized void add(List<ParsedBatch.Routed<P>> parts, Executor thread) {
+    synchronized void add(List<ParsedBatch.Routed<P>> parts, Executor endOfRound) {
         // First, since a part may be refused as soon as it is offered.
         for (ParsedBatch.Routed<P> routed : parts) {
             if (routed.before() != null) {
@@ -42,30 +40,20 @@ final class RequestCoalescer<P extends Part> {
                 gathered.add(routed);
             }
         }
-        if (gathering.add(thread)) {
-            thread.execute(() -> endRound(thread));
+        if (!awaitsEndOfRound) {
+            awaitsEndOfRound = true;
+            endOfRound.execute(this::endRound);
         }
     }
 
-    private void endRound(Executor thread) {
-        if (isLastToEnd(thread)) {
-            synchronized (sending) {
-                send(takeGathered());
-            }
+    private void endRound() {
+        synchronized (sending) {
+            send(takeGathered());
         }
-    }
-
-    /** A thread that is a whole round behind is not waited for. */
-    private synchronized boolean isLastToEnd(Executor thread) {
-        gathering.remove(thread);
-        boolean last = !ended.add(thread) || ended.containsAll(gathering);
-        if (last) {
-            ended.clear();
-        }
-        return last;
     }
 
     private synchronized List<ParsedBatch.Routed<P>> takeGathered() {
+        awaitsEndOfRound = false;
         List<ParsedBatch.Routed<P>> taken = gathered;
         gathered = new ArrayList<>();
         return taken;

@@ -18,6 +18,6 @@ class ExchangeTest {
         Exchange exchange = new Exchange(
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, asNettyReadsIt),
                 new MemoryBudget(1, 1).new Lease());
-        assertThat(exchange.asked.uri().parameters().get("source")).containsExactly("Zürich");
+        assertThat(exchange.head.uri().parameters().get("source")).containsExactly("Zürich");
     }
 }

@@ -21,10 +21,9 @@ class RequestCoalescerTest {
     private final FakeCluster cluster = new FakeCluster();
     private final RequestCoalescer<ClickPart> coalescer =
             new RequestCoalescer<>(List.of(new ShardQueue<>(cluster, ShardId.click(0), ClickPart::join, 1_000)));
-    private final NetworkThread first = new NetworkThread();
-    private final NetworkThread second = new NetworkThread();
+    private final Round round = new Round();
 
-    private final class NetworkThread implements Executor {
+ private final class Round implements Executor {
         private final Queue<Runnable> tasks = new ArrayDeque<>();
 
         @Override
@@ -57,31 +56,17 @@ class RequestCoalescerTest {
     }
 
     @Test
-    void oneMessageLeavesWhenTheLastThreadEndsItsRound() {
-        first.read(id(1));
-        second.read(id(2));
-        first.read(id(3));
-        first.endRound();
-        first.read(id(4));
+    void oneMessageLeavesWhenTheRoundEnds() {
+        round.read(id(1));
+        round.read(id(2));
+        round.read(id(3));
         assertThat(cluster.attempts).isEmpty();
 
-        second.endRound();
-
+        round.endRound();
         assertThat(cluster.asked(StoreAttempts.class)).hasSize(1);
+
+        round.read(id(4));
+        round.endRound();
         assertThat(cluster.attempts).extracting(Attempt::clickId).containsExactly(id(1), id(2), id(3), id(4));
-    }
-
-    @Test
-    void aThreadThatIsAWholeRoundBehindIsNotWaitedFor() {
-        second.read(id(1));
-        first.read(id(2));
-        first.endRound();
-        first.read(id(3));
-        first.endRound();
-        assertThat(cluster.attempts).hasSize(3);
-
-        second.read(id(4));
-        second.endRound();
-        assertThat(cluster.attempts).hasSize(4);
     }
 }

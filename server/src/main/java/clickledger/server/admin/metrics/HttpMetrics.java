@@ -2,6 +2,7 @@ package clickledger.server.admin.metrics;
 
 import clickledger.server.http.HttpServer;
 import clickledger.server.http.Route;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class HttpMetrics implements HttpServer.Observer {
     private final PrometheusRegistry registry;
     private final Histogram durations;
+
+    /** Most answers are like the one before. */
+    private volatile @Nullable Series last;
+
+    private record Series(@Nullable Route route, int status, DistributionDataPoint durations) {}
 
     public HttpMetrics(PrometheusRegistry registry) {
         this.registry = registry;
@@ -39,12 +45,16 @@ public final class HttpMetrics implements HttpServer.Observer {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // Each route is one object, and comparing its fields costs more than the labels do.
     public void answered(@Nullable Route route, int status, long elapsedNs) {
-        durations
-                .labelValues(
+        Series series = last;
+        if (series == null || series.route() != route || series.status() != status) {
+            series = new Series(route, status, durations.labelValues(
                         route == null ? "" : route.method().name(),
                         route == null ? "none" : route.path(),
-                        Integer.toString(status))
-                .observe(Unit.nanosToSeconds(elapsedNs));
+                        Integer.toString(status)));
+            last = series;
+        }
+        series.durations().observe(Unit.nanosToSeconds(elapsedNs));
     }
 }

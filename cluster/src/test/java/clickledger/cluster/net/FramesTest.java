@@ -1,5 +1,10 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.machine.SharedBuffer;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,8 +26,10 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-class FrameCodecTest {
+class FramesTest {
     private final Random random = new Random(1);
+ private final Queue<Frame> received = new ArrayDeque<>();
+ private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
 
     @Format("test.inner")
     record Inner(List<byte[]> pieces, long[] numbers) {}
@@ -44,7 +51,7 @@ class FrameCodecTest {
                 receiver.writeInbound(Unpooled.wrappedBuffer(stream, at, cut));
             }
             for (long callId = 7; callId <= 8; callId++) {
-                Frame frame = receiver.readInbound();
+                Frame frame = received.remove();
                 assertThat(frame.callId()).isEqualTo(callId);
                 assertThat(Wire.encode(frame.message())).isEqualTo(Wire.encode(sent));
             }
@@ -59,12 +66,8 @@ class FrameCodecTest {
             byte[] damaged = stream.clone();
             damaged[bit / 8] ^= (byte) (1 << bit % 8);
             EmbeddedChannel receiver = callee();
-            try {
-                receiver.writeInbound(Unpooled.wrappedBuffer(damaged));
-            } catch (CorruptedFrameException _) {
-                receiver.pipeline().fireChannelRead(Unpooled.wrappedBuffer(stream));
-            }
-            assertThat(receiver.inboundMessages()).as("bit %d", bit).isEmpty();
+            receiver.pipeline().fireChannelRead(Unpooled.wrappedBuffer(damaged)).fireChannelRead(Unpooled.wrappedBuffer(stream));
+            assertThat(received).as("bit %d", bit).isEmpty();
             receiver.pipeline().close();
         }
     }
@@ -73,8 +76,8 @@ class FrameCodecTest {
     void aCallerCannotClaimMemoryBeforeItsHello() {
         ByteBuf claim = Unpooled.buffer().writeInt(100 << 20).writeInt(0);
         EmbeddedChannel receiver = callee();
-        assertThatThrownBy(() -> receiver.writeInbound(claim)).isInstanceOf(CorruptedFrameException.class);
-        receiver.pipeline().close();
+        receiver.writeInbound(claim);
+ assertThat(receiver.isOpen()).isFalse();
     }
 
     @Test
@@ -123,18 +126,37 @@ class FrameCodecTest {
             }
         });
         Inner second = new Inner(List.of(bytes(2000)), new long[0]);
-        sender.writeOneOutbound(Frame.of(1, new Inner(List.of(bytes(2000)), new long[0])));
-        sender.writeOneOutbound(Frame.of(2, second));
-        sender.flush();
-        sender.runPendingTasks();
+        FrameWriter writer = writer(sender);
+        writer.write(Frame.of(1, new Inner(Collections.nCopies(3, bytes(SharedBuffer.BYTES - 8)), new long[0])));
+        endOfTurn.remove().run();
+        writer.write(Frame.of(2, second));
+        endOfTurn.remove().run();
 
         EmbeddedChannel receiver = caller();
+        assertThat(sender.outboundMessages()).isNotEmpty();
         sender.outboundMessages().forEach(receiver::writeInbound);
-        assertThat(receiver.inboundMessages())
-                .allSatisfy(frame -> assertThat(((Frame) frame).message())
-                        .usingRecursiveComparison()
-                        .isEqualTo(second));
+        assertThat(received).isEmpty();
         assertThat(sender.isOpen()).isFalse();
+    }
+
+    @Test
+    void theFramesOfOneTurnLeaveInOneWrite() {
+        EmbeddedChannel sender = caller();
+        FrameWriter writer = writer(sender);
+        for (int shard = 0; shard < 64; shard++) {
+            writer.write(Frame.of(shard, new Inner(List.of(bytes(1500)), new long[0])));
+        }
+        assertThat(sender.outboundMessages()).isEmpty();
+
+        endOfTurn.remove().run();
+
+        assertThat(sender.outboundMessages()).hasSize(1);
+        caller().writeInbound(sender.outboundMessages().remove());
+        assertThat(received).hasSize(64);
+    }
+
+    private FrameWriter writer(EmbeddedChannel channel) {
+        return new FrameWriter(channel, endOfTurn::add, new SharedBuffer(), _ -> {});
     }
 
     private byte[] bytes(int length) {
@@ -143,10 +165,10 @@ class FrameCodecTest {
         return bytes;
     }
 
-    private static byte[] encode(Frame... frames) {
+    private byte[] encode(Frame... frames) {
         EmbeddedChannel sender = caller();
-        sender.writeOutbound((Object[]) frames);
-        sender.runPendingTasks();
+        List.of(frames).forEach(writer(sender)::write);
+ endOfTurn.remove().run();
         ByteArrayOutputStream stream = new ByteArrayOutputStream();
         for (ByteBuf piece = sender.readOutbound(); piece != null; piece = sender.readOutbound()) {
             stream.writeBytes(ByteBufUtil.getBytes(piece));
@@ -155,15 +177,11 @@ class FrameCodecTest {
         return stream.toByteArray();
     }
 
-    private static EmbeddedChannel caller() {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        FrameCodec.addForCaller(channel);
-        return channel;
+    private EmbeddedChannel caller() {
+        return new EmbeddedChannel(FrameDecoder.forCaller(received::add));
     }
 
-    private static EmbeddedChannel callee() {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        FrameCodec.addForCallee(channel);
-        return channel;
+    private EmbeddedChannel callee() {
+        return new EmbeddedChannel(FrameDecoder.forCallee(received::add));
     }
 }

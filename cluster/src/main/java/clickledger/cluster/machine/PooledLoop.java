@@ -1,5 +1,12 @@
 package clickledger.cluster.machine;
 
+import clickledger.core.replica.Done;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import java.util.concurrent.Callable;
@@ -13,9 +20,24 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
-/** A replica's loop, on a thread of its own. */
-final class ThreadLoop implements ReplicaLoop {
-    private final ScheduledThreadPoolExecutor thread;
+/**
+ * A replica's loop, which has a thread only while it has tasks. While its turns are brief, that is the thread of the node's loop, which
+ * has just brought the task and will send the result: see {@link Guests}. Otherwise it is one from a pool.
+ */
+final class PooledLoop implements ReplicaLoop, Guests.Guest {
+    private static final long NO_THREAD_PAUSE_MS = 100;
+
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    /** Whether a thread runs its tasks, or has been asked to. */
+    private final AtomicBoolean active = new AtomicBoolean();
+
+    /** The node's loop holds only their keys, so a timer keeps no stopped replica in memory. */
+    private final Map<Object, Runnable> timers = new ConcurrentHashMap<>();
+
+    private final Brevity brevity = new Brevity();
+    private final NodeLoop nodeLoop;
+    private final Guests guests;
     private final Workers workers;
     private final Consumer<Throwable> onFailure;
     private final Consumer<DamagedFileException> onDamage;
@@ -27,23 +49,57 @@ final class ThreadLoop implements ReplicaLoop {
     private final AtomicLong tasksEnded = new AtomicLong();
     private volatile boolean stopped;
 
-    ThreadLoop(String name, Workers workers, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
+    PooledLoop(NodeLoop nodeLoop, Guests guests, Workers workers, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
         this.workers = workers;
         this.onFailure = onFailure;
         this.onDamage = onDamage;
-        thread = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        this.nodeLoop = nodeLoop;
+        this.guests = guests;
+        // A replica begins by opening its files.
+        brevity.expectLongTurns();
     }
 
     @Override
     public void execute(Runnable task) {
-        schedule(0, task);
+        enqueue(() -> run(task));
     }
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-        var _ = thread.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
+        if (delayMs <= 0) {
+            execute(task);
+        } else if (!stopped) {
+            Object key = new Object();
+            timers.put(key, () -> execute(task));
+            nodeLoop.schedule(delayMs, firing(timers, key));
+        }
+    }
+
+    @Override
+    public void runBriefly() {
+        takeTurn();
+        if (staysActive()) {
+            findThread();
+        }
+    }
+
+    @Override
+    public void runElsewhere() {
+        if (!(Thread.currentThread() instanceof LoopThread)) {
+            // A new thread would inherit this one's priority, which may be low.
+            nodeLoop.execute(this::runElsewhere);
+            return;
+        }
+        try {
+            workers.replicas().execute(() -> {
+                do {
+                    LoopThread.runAndHelp(this::takeTurn);
+                } while (staysActive());
+            });
+        } catch (RejectedExecutionException | OutOfMemoryError _) {
+            // The system has no thread now, or the machine is closed and drops the timer.
+            nodeLoop.schedule(NO_THREAD_PAUSE_MS, this::runElsewhere);
+        }
     }
 
     @Override
@@ -94,7 +150,10 @@ final class ThreadLoop implements ReplicaLoop {
     @Override
     public CompletableFuture<?> finish(Runnable last) {
         stop();
-        CompletableFuture<Void> finished = CompletableFuture.runAsync(
+        timers.clear();
+        CompletableFuture<Done> noTaskRuns = new CompletableFuture<>();
+        enqueue(() -> noTaskRuns.complete(Done.DONE));
+        return noTaskRuns.thenRunAsync(
                 () -> {
                     offLoop.writeLock().lock();
                     try {
@@ -103,8 +162,47 @@ final class ThreadLoop implements ReplicaLoop {
                         offLoop.writeLock().unlock();
                     }
                 },
-                thread);
-        return finished.whenComplete((_, _) -> thread.shutdown());
+                workers.replicas());
+    }
+
+    private static Runnable firing(Map<Object, Runnable> timers, Object key) {
+        return () -> {
+            Runnable due = timers.remove(key);
+            if (due != null) {
+                due.run();
+            }
+        };
+    }
+
+    private void enqueue(Runnable task) {
+        tasks.add(task);
+        if (active.compareAndSet(false, true)) {
+            findThread();
+        }
+    }
+
+    private void findThread() {
+        if (brevity.isBrief() ) {
+            guests.add(this);
+        } else {
+            runElsewhere();
+        }
+    }
+
+    private void takeTurn() {
+        long startNs = System.nanoTime();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+            if (System.nanoTime() - startNs > Brevity.BRIEF_NS) {
+                break;
+            }
+        }
+        brevity.turnEnded(startNs);
+    }
+
+    private boolean staysActive() {
+        active.set(false);
+        return !tasks.isEmpty() && active.compareAndSet(false, true);
     }
 
     private void run(Runnable task) {
