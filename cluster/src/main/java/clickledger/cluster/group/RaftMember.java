@@ -98,13 +98,13 @@ public final class RaftMember {
      *
      * @param leading whether it leads and has committed an entry of this term
      */
-    public record Status(long term, boolean leading, Voters voters) {
-        public boolean leadsIn(long ofTerm) {
-            return leading && term == ofTerm;
+    public record Status(long term, boolean leading, Voters voters, List<Integer> voterNodes) {
+        Status(long term, boolean leading, Voters voters) {
+            this(term, leading, voters, nodesOf(voters));
         }
 
-        public List<Integer> voterNodes() {
-            return nodesOf(voters);
+        public boolean leadsIn(long ofTerm) {
+            return leading && term == ofTerm;
         }
     }
 
@@ -435,9 +435,11 @@ public final class RaftMember {
             }
         }
         Leader leader = raft.leader();
-        Status now = new Status(raft.term(), leader != null && leader.isReady(), log().voters());
-        if (!now.equals(status)) {
-            status = now;
+        boolean leading = leader != null && leader.isReady();
+        if (raft.term() != status.term()
+                || leading != status.leading()
+                || !log().voters().equals(status.voters())) {
+            status = new Status(raft.term(), leading, log().voters());
             changed = true;
         }
         if (changed && stateMachine != null) {

@@ -1,12 +1,8 @@
 package clickledger.cluster.machine;
 
-
 import clickledger.core.io.DamagedFileException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -30,7 +26,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final OwnLoad load = new OwnLoad();
     private final EventLoopGroup peerThreads;
     private final NodeLoop loop;
- private final Guests guests; 
+    private final Guests guests;
 
     public LocalMachine(Path dataDir, Path configDir, Path bootDir, InstantSource wallClock) {
         data = new LocalDisk(dataDir);
@@ -42,7 +38,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         peerThreads = SocketLoop.group("peer", threadCount, SocketLoop::new);
         SocketLoop first = (SocketLoop) peerThreads.next();
         loop = new OnEventLoop(first, workers.blocking());
-        guests = Guests.of(first); 
+        guests = Guests.of(first);
     }
 
     @Override

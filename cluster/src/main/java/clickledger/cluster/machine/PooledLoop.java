@@ -1,21 +1,17 @@
 package clickledger.cluster.machine;
 
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-
-import clickledger.core.io.DamagedFileException;
-import clickledger.core.replica.Refusal;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -49,7 +45,12 @@ final class PooledLoop implements ReplicaLoop, Guests.Guest {
     private final AtomicLong tasksEnded = new AtomicLong();
     private volatile boolean stopped;
 
-    PooledLoop(NodeLoop nodeLoop, Guests guests, Workers workers, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
+    PooledLoop(
+            NodeLoop nodeLoop,
+            Guests guests,
+            Workers workers,
+            Consumer<Throwable> onFailure,
+            Consumer<DamagedFileException> onDamage) {
         this.workers = workers;
         this.onFailure = onFailure;
         this.onDamage = onDamage;
@@ -182,7 +183,7 @@ final class PooledLoop implements ReplicaLoop, Guests.Guest {
     }
 
     private void findThread() {
-        if (brevity.isBrief() ) {
+        if (brevity.isBrief()) {
             guests.add(this);
         } else {
             runElsewhere();

@@ -26,7 +26,7 @@ public final class SharedBuffer {
     }
 
     /** Has the channel read into it. Its handlers must copy what they keep, which TLS does not. */
- public void serveReadsOf(Channel channel) {
+    public void serveReadsOf(Channel channel) {
         channel.config().setRecvByteBufAllocator(new DefaultMaxMessagesRecvByteBufAllocator(MAX_READS_A_TURN) {
             @Override
             public ExtendedHandle newHandle() {

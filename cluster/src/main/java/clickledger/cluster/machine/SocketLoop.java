@@ -14,6 +14,7 @@ import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.nio.NioIoHandle;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.DefaultPromise;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
@@ -31,8 +32,6 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.netty.util.concurrent.Future;
 
 /**
  * An event loop for Netty's channels that is a lock rather than a thread. One thread at a time takes a <em>turn</em>: it serves
@@ -83,7 +82,7 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
     private boolean ownThreadSelects;
 
     /** Only {@link #group} starts it. */
- public SocketLoop(EventLoopGroup group, String name) {
+    public SocketLoop(EventLoopGroup group, String name) {
         super(group);
         this.name = name;
     }
@@ -207,7 +206,11 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
         while (isOwnThread() && !closing) {
             try {
                 Guests visitors = guests;
- if (visitors == null) { LoopThread.runAndHelp(step); } else { visitors.runAfter(step); }
+                if (visitors == null) {
+                    LoopThread.runAndHelp(step);
+                } else {
+                    visitors.runAfter(step);
+                }
                 if (isOwnThread()) {
                     sleep();
                 }
@@ -237,7 +240,6 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
             ownThreadSelects = !polled;
             endTurn(startNs);
         }
-        
     }
 
     private void sleep() {

@@ -20,7 +20,8 @@ import java.util.concurrent.TimeUnit;
  * @param blocking for work that mostly waits for a disk; each user bounds its own share
  */
 record Workers(
-        ExecutorService replicas, ExecutorService background,
+        ExecutorService replicas,
+        ExecutorService background,
         ExecutorService queries,
         ExecutorService searches,
         ExecutorService decoders,
@@ -28,7 +29,8 @@ record Workers(
         implements AutoCloseable {
     static Workers create() {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new Workers(Executors.newCachedThreadPool(LoopThread.factory("replica")),
+        return new Workers(
+                Executors.newCachedThreadPool(LoopThread.factory("replica")),
                 bounded(named("background"), Math.max(4, cores), 65_536),
                 bounded(forUsers("query"), Math.max(24, cores), 4096),
                 bounded(forUsers("search"), Math.max(4, cores), 4096),
@@ -39,7 +41,8 @@ record Workers(
     /** Interrupts nothing, since an interrupt closes the file channels that other threads use. */
     @Override
     public void close() {
-        replicas.shutdown(); background.shutdown();
+        replicas.shutdown();
+        background.shutdown();
         queries.shutdown();
         searches.shutdown();
         decoders.shutdown();

@@ -3,12 +3,9 @@ package clickledger.cluster.net;
 import clickledger.core.replica.Refusal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -42,6 +39,7 @@ final class Link {
 
     private final EventLoop loop;
     private final Hello hello;
+    private final Frame probe;
     private final Supplier<CompletableFuture<InetSocketAddress>> address;
     private final @Nullable SslContext tls;
     private final ChannelGroup channels;
@@ -72,6 +70,7 @@ final class Link {
         this.channels = channels;
         this.decoders = decoders;
         this.hello = hello;
+        probe = Frame.of(SilenceWatch.PROBE, hello);
         this.address = address;
         this.tls = tls;
     }
@@ -176,7 +175,7 @@ final class Link {
                         watch = new SilenceWatch(
                                 opened,
                                 hello.toNode(),
-                                () -> greet(SilenceWatch.PROBE),
+                                () -> greet(probe),
                                 () -> !calls.isEmpty() || silences.get() > 0);
                         opened.pipeline().addLast(watch, FrameDecoder.forCaller(Link.this::receive));
                     }
@@ -196,14 +195,13 @@ final class Link {
         connected = true;
         Objects.requireNonNull(watch).start();
         opened.closeFuture().addListener(_ -> ended());
-        greet(NO_ANSWER);
+        greet(Frame.of(NO_ANSWER, hello));
         calls.values().forEach(this::transmit);
         unposted.forEach(this::write);
         unposted.clear();
     }
 
-    private void greet(long callId) {
-        Frame frame = Frame.of(callId, hello);
+    private void greet(Frame frame) {
         unsentBytes.addAndGet(frame.sizeBytes());
         Objects.requireNonNull(writer).write(frame);
     }
@@ -283,35 +281,33 @@ final class Link {
     }
 
     private void receive(Frame frame) {
-            if (frame.callId() == SilenceWatch.PROBE) {
-                silences.set(0);
-                Objects.requireNonNull(watch).answered();
-            }
-            Call call = calls.remove(frame.callId());
-            if (call == null) {
-                return;
-            }
-            if (frame.head().length < LONG_ANSWER_BYTES) {
-                complete(call, frame);
-            } else {
-                decoders.execute(() -> complete(call, frame));
-            }
+        if (frame.callId() == SilenceWatch.PROBE) {
+            silences.set(0);
+            Objects.requireNonNull(watch).answered();
         }
-
-        private void complete(Call call, Frame frame) {
-            call.timer.cancel(false);
-            Object message;
-            try {
-                message = frame.message();
-            } catch (RuntimeException e) {
-                message = new Refused(Refusal.Code.UNKNOWN, "node " + hello.toNode() + "'s answer is unreadable: " + e);
-            }
-            if (message instanceof Refused refused) {
-                call.answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
-            } else {
-                call.answer.complete(message);
-            }
+        Call call = calls.remove(frame.callId());
+        if (call == null) {
+            return;
         }
+        if (frame.head().length < LONG_ANSWER_BYTES) {
+            complete(call, frame);
+        } else {
+            decoders.execute(() -> complete(call, frame));
+        }
+    }
 
-        
+    private void complete(Call call, Frame frame) {
+        call.timer.cancel(false);
+        Object message;
+        try {
+            message = frame.message();
+        } catch (RuntimeException e) {
+            message = new Refused(Refusal.Code.UNKNOWN, "node " + hello.toNode() + "'s answer is unreadable: " + e);
+        }
+        if (message instanceof Refused refused) {
+            call.answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
+        } else {
+            call.answer.complete(message);
+        }
+    }
 }

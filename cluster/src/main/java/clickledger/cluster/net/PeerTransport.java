@@ -1,25 +1,21 @@
 package clickledger.cluster.net;
 
-import clickledger.cluster.machine.SharedBuffer;
-import clickledger.cluster.machine.SocketLoop;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.EventLoop;
-
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.SharedBuffer;
+import clickledger.cluster.machine.SocketLoop;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -28,11 +24,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import java.util.concurrent.Future;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +49,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Executor decoders;
     private final ChannelGroup channels;
     private final Deadlines deadlines;
+    private final Frame probeAnswer =
+            Frame.of(SilenceWatch.PROBE, new Refused(Refusal.Code.UNAVAILABLE, "it is only a probe"));
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
@@ -153,12 +151,12 @@ public final class PeerTransport implements Transport, AutoCloseable {
         channels.close().awaitUninterruptibly();
     }
 
-    
     static void beginPipeline(Channel channel, @Nullable SslContext tls) {
         if (tls == null) {
             ((SocketLoop) channel.eventLoop()).readBuffer().serveReadsOf(channel);
         } else {
-            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, SharedBuffer.BYTES));
+            channel.config()
+                    .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, SharedBuffer.BYTES));
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
     }
@@ -232,6 +230,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 return;
             }
             long callId = frame.callId();
+            if (callId == SilenceWatch.PROBE) {
+                answers.write(probeAnswer);
+                return;
+            }
             CompletableFuture<?> handled = handle(from, frame);
             if (callId == Link.NO_ANSWER) {
                 forget(handled);
@@ -281,7 +283,5 @@ public final class PeerTransport implements Transport, AutoCloseable {
             throw new IllegalStateException(
                     "this is node " + self + " of cluster " + clusterId + ", but the caller said " + message);
         }
-
-        
     }
 }

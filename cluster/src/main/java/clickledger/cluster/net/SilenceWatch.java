@@ -28,7 +28,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final int toNode;
- private final Runnable sendProbe;
+    private final Runnable sendProbe;
     private final BooleanSupplier awaitsAnswers;
 
     /** For each unanswered probe, the bytes between it and the one before. */
@@ -42,7 +42,8 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
 
     SilenceWatch(Channel channel, int toNode, Runnable sendProbe, BooleanSupplier awaitsAnswers) {
         this.channel = channel;
-        this.toNode = toNode; this.sendProbe = sendProbe;
+        this.toNode = toNode;
+        this.sendProbe = sendProbe;
         this.awaitsAnswers = awaitsAnswers;
     }
 

@@ -1,5 +1,8 @@
 package clickledger.cluster.machine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import clickledger.core.replica.Done;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,9 +15,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 class PooledLoopTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);

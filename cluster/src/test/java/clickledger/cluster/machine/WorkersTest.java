@@ -1,11 +1,10 @@
 package clickledger.cluster.machine;
 
-import java.nio.file.Path;
-import java.time.InstantSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,7 +17,8 @@ class WorkersTest {
     @Test
     void aReplicasOwnWorkWaitsBehindNothingThatUsersAskForAndNoReadBehindSearches() {
         CompletableFuture<String> end = new CompletableFuture<>();
-        try (LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system())) {
+        try (LocalMachine machine =
+                new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system())) {
             ReplicaLoop loop = machine.newReplicaLoop("click-0", _ -> {}, _ -> {});
             List<CompletableFuture<String>> searches = IntStream.range(0, MORE_THAN_THREADS)
                     .mapToObj(_ -> loop.search(end::join))

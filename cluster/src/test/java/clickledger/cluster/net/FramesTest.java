@@ -1,13 +1,8 @@
 package clickledger.cluster.net;
 
-import clickledger.cluster.machine.SharedBuffer;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Queue;
-
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.machine.SharedBuffer;
 import clickledger.core.io.Format;
 import clickledger.core.io.Tagged;
 import clickledger.core.io.Wire;
@@ -16,11 +11,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.CorruptedFrameException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -28,8 +25,8 @@ import org.junit.jupiter.api.Test;
 
 class FramesTest {
     private final Random random = new Random(1);
- private final Queue<Frame> received = new ArrayDeque<>();
- private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+    private final Queue<Frame> received = new ArrayDeque<>();
+    private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
 
     @Format("test.inner")
     record Inner(List<byte[]> pieces, long[] numbers) {}
@@ -66,7 +63,9 @@ class FramesTest {
             byte[] damaged = stream.clone();
             damaged[bit / 8] ^= (byte) (1 << bit % 8);
             EmbeddedChannel receiver = callee();
-            receiver.pipeline().fireChannelRead(Unpooled.wrappedBuffer(damaged)).fireChannelRead(Unpooled.wrappedBuffer(stream));
+            receiver.pipeline()
+                    .fireChannelRead(Unpooled.wrappedBuffer(damaged))
+                    .fireChannelRead(Unpooled.wrappedBuffer(stream));
             assertThat(received).as("bit %d", bit).isEmpty();
             receiver.pipeline().close();
         }
@@ -77,7 +76,7 @@ class FramesTest {
         ByteBuf claim = Unpooled.buffer().writeInt(100 << 20).writeInt(0);
         EmbeddedChannel receiver = callee();
         receiver.writeInbound(claim);
- assertThat(receiver.isOpen()).isFalse();
+        assertThat(receiver.isOpen()).isFalse();
     }
 
     @Test
@@ -168,7 +167,7 @@ class FramesTest {
     private byte[] encode(Frame... frames) {
         EmbeddedChannel sender = caller();
         List.of(frames).forEach(writer(sender)::write);
- endOfTurn.remove().run();
+        endOfTurn.remove().run();
         ByteArrayOutputStream stream = new ByteArrayOutputStream();
         for (ByteBuf piece = sender.readOutbound(); piece != null; piece = sender.readOutbound()) {
             stream.writeBytes(ByteBufUtil.getBytes(piece));

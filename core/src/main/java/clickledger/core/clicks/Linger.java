@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-
 /**
  * Decides when the next log entry leaves. An entry costs as much CPU as a thousand clicks. Busy gateways all send on the same beat, so
  * an entry waits for as many messages as the last beats brought, and no longer. Where messages come one at a time, it leaves at once.

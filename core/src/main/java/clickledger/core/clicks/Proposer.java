@@ -168,7 +168,9 @@ final class Proposer {
         verdictsFirst = !verdictsFirst;
         int bytes = verdictsFirst ? take(verdictQueue, MAX_JOINED_VERDICT_BYTES, 0, taken) : 0;
         bytes = take(queue, maxJoinedBytes, bytes, taken);
-        if (!verdictsFirst) { take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken); }
+        if (!verdictsFirst) {
+            take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken);
+        }
         return taken;
     }
 
@@ -201,7 +203,7 @@ final class Proposer {
         }
         inFlight = true;
         tickDue = false;
-        
+
         loop.orStop(context.propose(entry).handle((outcome, failure) -> {
             inFlight = false;
             if (outcome instanceof Writes.Outcome stored) {

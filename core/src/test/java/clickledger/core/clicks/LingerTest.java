@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class LingerTest {
     private final Linger linger = new Linger(0);

@@ -115,7 +115,7 @@ final class Beat implements AutoCloseable {
 
     /** Skips a beat that is very near, since a round so short would be empty under any load. */
     private synchronized long untilBeatNs() {
-        long periodNs =  quickRounds > 0 ? beatNs / 2 : beatNs;
+        long periodNs = quickRounds > 0 ? beatNs / 2 : beatNs;
         long leftNs = periodNs - ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % periodNs;
         return leftNs < periodNs / 4 ? leftNs + periodNs : leftNs;
     }
@@ -136,7 +136,8 @@ final class Beat implements AutoCloseable {
     private synchronized boolean isLastToRead(Share share) {
         surplusWrites += share.writes;
         if (share.slowestNs > 0) {
-            quickRounds = Math.clamp(quickRounds + (share.slowestNs < QUICK_NS ? 1L : -1L), -RECENT_ROUNDS, RECENT_ROUNDS);
+            quickRounds =
+                    Math.clamp(quickRounds + (share.slowestNs < QUICK_NS ? 1L : -1L), -RECENT_ROUNDS, RECENT_ROUNDS);
         }
         share.writes = 0;
         share.slowestNs = 0;

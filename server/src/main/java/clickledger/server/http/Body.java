@@ -1,8 +1,6 @@
 package clickledger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +29,7 @@ final class Body {
     }
 
     /** @param declared the length that the head gives, or -1 */
- Body(String encoding, long declared, int maxBytes, MemoryBudget.Lease lease, @Nullable Spare spare) {
+    Body(String encoding, long declared, int maxBytes, MemoryBudget.Lease lease, @Nullable Spare spare) {
         this.spare = spare;
         this.lease = lease;
         this.maxBytes = maxBytes;

@@ -23,7 +23,8 @@ public final class Call {
 
     /** @param tokenCheck throws a {@link Problem} once the caller's token no longer holds */
     Call(Exchange exchange, Bytes body, NetworkLoop loop, Runnable tokenCheck) {
-        head = Objects.requireNonNull(exchange.head); exchange.head = null;
+        head = Objects.requireNonNull(exchange.head);
+        exchange.head = null;
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;

@@ -264,7 +264,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Says whether a flush is needed. */
- private boolean sendAnswered() {
+    private boolean sendAnswered() {
         boolean wrote = false;
         while (!streaming && isNextAnswered()) {
             Exchange exchange = started.removeFirst();

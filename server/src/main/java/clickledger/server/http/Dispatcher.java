@@ -2,7 +2,6 @@ package clickledger.server.http;
 
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    
+
     /** A network thread serves many connections, so more than a millisecond or two of parsing is done elsewhere. */
     private static final int INLINE_BODY_BYTES = 512 << 10;
 
@@ -74,7 +73,11 @@ final class Dispatcher {
         Exchange exchange = new Exchange(head, (write ? bodies : reads).new Lease());
         try {
             if (head.decoderResult().isSuccess()) {
-                route(exchange, KnownHead.contentLength(head), loop, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+                route(
+                        exchange,
+                        KnownHead.contentLength(head),
+                        loop,
+                        write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
             }
         } catch (RuntimeException e) {
             exchange.answer(replyTo(exchange, e));
@@ -144,17 +147,19 @@ final class Dispatcher {
         if (route.admission() != null) {
             route.admission().accept(Objects.requireNonNull(exchange.caller));
         }
-        exchange.body = new Body(head.encoding(), declaredBytes,
+        exchange.body = new Body(
+                head.encoding(),
+                declaredBytes,
                 route.isOpen() ? 0 : route.maxBodyBytes(),
                 exchange.lease,
                 route.takesBatches() ? loop.spareBody : null);
     }
 
     private Caller identify(Exchange exchange, Route route, @Nullable String token) {
- if (token == null) {
+        if (token == null) {
             throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
         }
-        
+
         Caller caller = route.diagnoses() ? authenticator.identifyToDiagnose(token) : authenticator.identify(token);
         if (caller == null) {
             String name = authenticator.revokedName(token);

@@ -1,13 +1,8 @@
 package clickledger.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +16,6 @@ final class Exchange {
         RUNNING,
         ANSWERED
     }
-
-    
 
     /** A client that closes its connection looks like one that has only ended its input, and which may wait for a quick answer. */
     private static final long HALF_CLOSED_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -44,7 +37,8 @@ final class Exchange {
     Map<String, String> variables = Map.of();
 
     /** Null once the handler has it, or it is refused: it is many objects, and the answer needs none. */
- @Nullable RequestHead head;
+    @Nullable
+    RequestHead head;
 
     @Nullable
     Route route;
@@ -121,6 +115,4 @@ final class Exchange {
     boolean takesBatches() {
         return route != null && route.takesBatches();
     }
-
-    
 }

@@ -1,7 +1,6 @@
 package clickledger.server.http;
 
 import clickledger.cluster.machine.SocketLoop;
-
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves a route table over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
     /** One that has little to do is seldom woken, since others take its turns. */
-    private static final int THREADS = Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), 1, 6);
+    private static final int THREADS =
+            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), 1, 6);
 
     private static final AttributeKey<ConnectionTable.Seat> SEAT = AttributeKey.valueOf("seat");
     private static final int BACKLOG = 16_384;
@@ -160,13 +160,15 @@ public final class HttpServer implements AutoCloseable {
         }
         channel.pipeline().addLast(new HttpResponseEncoder());
         Connection connection = new Connection(channel, seat, dispatcher, pipelines, limits);
-        
+
         channel.pipeline().addLast(new RequestDecoder(loop.knownHeads, connection::bytesArrived), connection);
     }
 
     private void stopThreads() {
         largeBodies.shutdown();
-        handshakes.shutdown(); beat.close(); acceptor.shutdownGracefully().awaitUninterruptibly();
+        handshakes.shutdown();
+        beat.close();
+        acceptor.shutdownGracefully().awaitUninterruptibly();
         loops.shutdownGracefully().awaitUninterruptibly();
     }
 

@@ -37,11 +37,11 @@ final class KnownHead {
     /** A request with a known head. Its headers are shared, so they lack the length, and must not be changed. */
     static final class Repeat extends DefaultHttpRequest {
         final RequestHead head;
- final int bodyBytes;
+        final int bodyBytes;
 
         private Repeat(KnownHead known, int bodyBytes) {
             super(HttpVersion.HTTP_1_1, HttpMethod.POST, known.uri, known.head.headers(), false);
- head = known.head;
+            head = known.head;
             this.bodyBytes = bodyBytes;
         }
     }

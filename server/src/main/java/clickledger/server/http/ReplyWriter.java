@@ -1,14 +1,10 @@
 package clickledger.server.http;
 
-import clickledger.cluster.machine.SharedBuffer;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.cluster.machine.Elapsed;
+import clickledger.cluster.machine.SharedBuffer;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import io.netty.buffer.ByteBuf;
@@ -32,11 +28,14 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +89,9 @@ final class ReplyWriter {
         byte[] head = usualHeadOf(exchange, reply);
         if (head != null) {
             ByteBuf whole = encodeUsual(head, reply.body());
-            return !moreFollow && leavesAtOnce(whole) ? channel.newSucceededFuture() : send(pastEncoder, whole, reply.body().length);
+            return !moreFollow && leavesAtOnce(whole)
+                    ? channel.newSucceededFuture()
+                    : send(pastEncoder, whole, reply.body().length);
         }
         HttpResponseStatus status = HttpResponseStatus.valueOf(reply.status());
         Reply.Chunks rest = reply.rest();
@@ -214,12 +215,15 @@ final class ReplyWriter {
         if (plain && reply.status() == 200 && reply.contentType().equals(Json.CONTENT_TYPE)) {
             return STORED_HEAD;
         }
-        return plain && reply.status() == 429 && reply.contentType().equals(Problem.CONTENT_TYPE) ? OVERLOADED_HEAD : null;
+        return plain && reply.status() == 429 && reply.contentType().equals(Problem.CONTENT_TYPE)
+                ? OVERLOADED_HEAD
+                : null;
     }
 
     /** It ends where the body's length is to follow. */
     private static byte[] usualHead(HttpResponseStatus status, String contentType, String moreLines) {
-        return ("HTTP/1.1 " + status + "\r\ncontent-type: " + contentType + "\r\n" + moreLines + "content-length: ").getBytes(US_ASCII);
+        return ("HTTP/1.1 " + status + "\r\ncontent-type: " + contentType + "\r\n" + moreLines + "content-length: ")
+                .getBytes(US_ASCII);
     }
 
     /** One buffer that the socket takes as it is. */

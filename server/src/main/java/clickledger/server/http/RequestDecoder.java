@@ -1,15 +1,14 @@
 package clickledger.server.http;
 
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -63,7 +62,8 @@ final class RequestDecoder extends HttpRequestDecoder {
             }
             if (in.isReadable()) {
                 // Netty keeps what it can't decode yet, and all connections of the loop read into this buffer.
-                super.channelRead(context, context.alloc().buffer(in.readableBytes()).writeBytes(in));
+                super.channelRead(
+                        context, context.alloc().buffer(in.readableBytes()).writeBytes(in));
             }
         } finally {
             in.release();
@@ -112,8 +112,8 @@ final class RequestDecoder extends HttpRequestDecoder {
         bodyBytesLeft -= length;
         ByteBuf piece = in.readRetainedSlice(length);
         return bodyBytesLeft > 0
-                        ? new DefaultHttpContent(piece)
-                        : new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE);
+                ? new DefaultHttpContent(piece)
+                : new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE);
     }
 
     private void decodeByNetty(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {

@@ -1,20 +1,18 @@
 package clickledger.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import clickledger.cluster.machine.SocketLoop;
 import clickledger.core.replica.Done;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import java.util.concurrent.Future;
 
 class BeatTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);

@@ -23,7 +23,7 @@ class RequestCoalescerTest {
             new RequestCoalescer<>(List.of(new ShardQueue<>(cluster, ShardId.click(0), ClickPart::join, 1_000)));
     private final Round round = new Round();
 
- private final class Round implements Executor {
+    private final class Round implements Executor {
         private final Queue<Runnable> tasks = new ArrayDeque<>();
 
         @Override

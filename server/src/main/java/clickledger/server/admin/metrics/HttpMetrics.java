@@ -45,14 +45,18 @@ public final class HttpMetrics implements HttpServer.Observer {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // Each route is one object, and comparing its fields costs more than the labels do.
+    @SuppressWarnings(
+            "ReferenceEquality") // Each route is one object, and comparing its fields costs more than the labels do.
     public void answered(@Nullable Route route, int status, long elapsedNs) {
         Series series = last;
         if (series == null || series.route() != route || series.status() != status) {
-            series = new Series(route, status, durations.labelValues(
-                        route == null ? "" : route.method().name(),
-                        route == null ? "none" : route.path(),
-                        Integer.toString(status)));
+            series = new Series(
+                    route,
+                    status,
+                    durations.labelValues(
+                            route == null ? "" : route.method().name(),
+                            route == null ? "none" : route.path(),
+                            Integer.toString(status)));
             last = series;
         }
         series.durations().observe(Unit.nanosToSeconds(elapsedNs));
