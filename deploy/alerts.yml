@@ -186,6 +186,22 @@ groups:
           summary: "Clients refuse {{ $labels.instance }}, because its certificate has expired or is not valid yet."
           runbook: docs/runbooks.md#certificateinvalid
 
+      - alert: BackupBehind
+        expr: time() - max(clickledger_backup_complete_through_seconds) > 3 * max(clickledger_backup_interval_seconds > 0)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The newest snapshot in the bucket is overdue, so losing the cluster would lose more clicks."
+          runbook: docs/runbooks.md#backupbehind
+
+      - alert: BackupFailing
+        expr: clickledger_backup_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} can't use the bucket for backups, or a file there is lost."
+          runbook: docs/runbooks.md#backupfailing
+
       - alert: FileRepaired
         expr: increase(clickledger_repaired_files_total[1h]) > 0
         labels: {severity: ticket}

@@ -35,6 +35,9 @@ tests:
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
       - {series: 'clickledger_certificate_invalid', values: 0x30}
+      - {series: 'clickledger_backup_complete_through_seconds', values: 0+60x30}
+      - {series: 'clickledger_backup_interval_seconds', values: 90x30}
+      - {series: 'clickledger_backup_failing', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
     promql_expr_test:
@@ -75,6 +78,9 @@ tests:
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
       - {series: 'clickledger_certificate_invalid', values: 1x30}
+      - {series: 'clickledger_backup_complete_through_seconds', values: 0x30}
+      - {series: 'clickledger_backup_interval_seconds', values: 90x30}
+      - {series: 'clickledger_backup_failing', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
@@ -100,6 +106,8 @@ tests:
           - {labels: '{alertname="SideDiskFull"}', value: 1}
           - {labels: '{alertname="ColdDiskAway"}', value: 2}
           - {labels: '{alertname="CertificateInvalid"}', value: 1}
+          - {labels: '{alertname="BackupBehind"}', value: 1}
+          - {labels: '{alertname="BackupFailing"}', value: 1}
           - {labels: '{alertname="FileRepaired"}', value: 1}
           - {labels: '{alertname="StateMended"}', value: 1}
           - {labels: '{alertname="ReplicaHalted"}', value: 1}

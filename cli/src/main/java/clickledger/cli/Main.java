@@ -29,6 +29,7 @@ import clickledger.cli.status.SetAsideCommand;
 import clickledger.cli.status.StatusCommand;
 import clickledger.cli.status.UpgradeCommand;
 import clickledger.cli.token.TokenCommand;
+import clickledger.cluster.backup.BackupLocation;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
@@ -102,6 +103,7 @@ public final class Main {
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, Main::localPath)
+                .registerConverter(BackupLocation.class, Main::backupLocation)
                 .setExecutionStrategy(Main::run)
                 .setParameterExceptionHandler((wrong, _) -> {
                     CommandLine command = wrong.getCommandLine();
@@ -139,6 +141,15 @@ public final class Main {
                     .contains(new String(argument.getBytes(UTF_8), ISO_8859_1));
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Picocli would repeat the text after any other exception, and someone may have put a secret in it. */
+    private static BackupLocation backupLocation(String text) {
+        try {
+            return BackupLocation.of(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
         }
     }
 

@@ -17,6 +17,7 @@ const WHEN_WELL = {
   replicated: "Every shard has all its replicas.",
   fresh: "The counts are up to date.",
   sealing: "No seal is overdue.",
+  backup: "No snapshot is overdue.",
 };
 
 /** @param {Visit} visit */

@@ -1,37 +1,23 @@
 package clickledger.simulation;
 
-import clickledger.cluster.backup.BackupSource;
-import clickledger.cluster.files.RemoteReplica;
-import clickledger.core.clicks.outbox.HoldBatches;
-import clickledger.core.io.FileRef;
-import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Futures;
-import clickledger.core.replica.SaveCheckpoint;
+import clickledger.cluster.backup.ShardsBackupSource;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import clickledger.core.replica.Shards;
-import clickledger.core.sealing.ListPeriods;
-import clickledger.core.sealing.PeriodStatus;
-import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Scheduler;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Sends what the backup routes do. Traffic and faults go on while the backup waits, and the faults end if they stall it for long. */
-final class SimulatedBackupSource implements BackupSource {
-    private static final long TIMEOUT_MS = 2000;
+/** Traffic and faults go on while the backup waits, and the faults end if they stall it for long. */
+final class SimulatedBackupSource extends ShardsBackupSource {
     private static final long STALLED_MS = 20_000;
 
     private final Schedule schedule;
     private final Scheduler scheduler;
-    private final Shards shards;
     private final Runnable meanwhile;
 
     SimulatedBackupSource(Schedule schedule, int days) {
@@ -40,59 +26,10 @@ final class SimulatedBackupSource implements BackupSource {
 
     /** {@code meanwhile} lets time pass between its calls. */
     SimulatedBackupSource(Schedule schedule, Runnable meanwhile) {
+        super(schedule.world().spec(), schedule.world().outside());
         this.schedule = schedule;
         this.meanwhile = meanwhile;
         scheduler = schedule.world().scheduler();
-        shards = schedule.world().outside();
-    }
-
-    @Override
-    public ClusterSpec spec() {
-        return schedule.world().spec();
-    }
-
-    @Override
-    public Optional<String> sealHash(int period) {
-        return repeated(() -> shards.callLeader(ShardId.CONTROL, new ListPeriods(period, 1), TIMEOUT_MS))
-                .periods()
-                .stream()
-                .findFirst()
-                .map(PeriodStatus::seal)
-                .map(Seal::hash);
-    }
-
-    @Override
-    public List<Integer> nodes(ShardId shard) {
-        return shards.servingNodes(shard);
-    }
-
-    @Override
-    public List<Integer> voters(ShardId shard) {
-        return shards.votingNodes(shard);
-    }
-
-    @Override
-    public Optional<Checkpoint> checkpoint(ShardId shard, int node) {
-        return once(new RemoteReplica(shards, shard, node).checkpoint());
-    }
-
-    @Override
-    public long askForCheckpoint(ShardId shard) {
-        return repeated(() -> shards.callLeader(shard, new SaveCheckpoint(), TIMEOUT_MS))
-                .index();
-    }
-
-    @Override
-    public byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException {
-        return once(new RemoteReplica(shards, shard, node).piece(file.name(), file.sizeBytes(), offset))
-                .orElseThrow(() -> new IOException("node " + node + " doesn't give it"));
-    }
-
-    @Override
-    public void hold(Duration time) {
-        repeated(() -> Futures.each(
-                schedule.world().shardMap().clickShards(),
-                shard -> shards.callLeader(shard, new HoldBatches(time.toMillis()), TIMEOUT_MS)));
     }
 
     /** Only the choice of the snapshots that stay depends on it, and {@code PruningTest} has that. */
@@ -126,19 +63,30 @@ final class SimulatedBackupSource implements BackupSource {
         return all.stream().map(work).toList();
     }
 
-    private <R> Optional<R> once(CompletableFuture<R> call) {
-        scheduler.runUntil(call::isDone, Inspector.PATIENCE_MS);
-        return call.state() == CompletableFuture.State.SUCCESS ? Optional.of(call.resultNow()) : Optional.empty();
+    @Override
+    protected List<ShardId> clickShards() {
+        return schedule.world().shardMap().clickShards();
     }
 
-    /** As the client repeats a request. */
-    private <R> R repeated(Supplier<CompletableFuture<R>> call) {
+    @Override
+    protected <R> R once(CompletableFuture<R> call) {
+        scheduler.runUntil(call::isDone, Inspector.PATIENCE_MS);
+        return switch (call.state()) {
+            case SUCCESS -> call.resultNow();
+            case FAILED -> throw Refusal.of(call.exceptionNow());
+            default -> throw new Refusal(Refusal.Code.UNAVAILABLE, "no answer");
+        };
+    }
+
+    @Override
+    protected <R> R repeated(Supplier<CompletableFuture<R>> call) {
         long startMs = scheduler.nowMs();
         while (true) {
             meanwhile.run();
-            Optional<R> answer = once(call.get());
-            if (answer.isPresent()) {
-                return answer.get();
+            try {
+                return once(call.get());
+            } catch (Refusal refusal) {
+                scheduler.trace(() -> "a backup's request is refused: " + refusal.getMessage());
             }
             long waitedMs = scheduler.nowMs() - startMs;
             if (waitedMs > STALLED_MS) {

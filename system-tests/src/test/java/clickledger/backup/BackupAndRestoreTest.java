@@ -463,9 +463,9 @@ class BackupAndRestoreTest {
 
     @Test
     void aUrlIsNotTakenForAFolder() {
-        Command backup = clickledger("backup --out s3://bucket/backups --dir", folder.resolve("old"));
+        Command backup = clickledger("backup --out gs://bucket/backups --dir", folder.resolve("old"));
         assertThat(backup.exitCode()).isEqualTo(2);
-        assertThat(backup.err()).contains("'s3://bucket/backups' is a URL");
+        assertThat(backup.err()).contains("a bucket's URL is s3://");
     }
 
     @Test

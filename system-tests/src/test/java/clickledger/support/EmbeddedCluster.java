@@ -32,8 +32,13 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     public EmbeddedCluster(Path directory, LocalCluster.Shape shape, Node.Environment environment) throws IOException {
+        this(LocalCluster.create(directory, Ports.free(), shape), environment);
+    }
+
+    /** Starts one that exists. */
+    public EmbeddedCluster(LocalCluster local, Node.Environment environment) throws IOException {
         this.environment = environment;
-        local = LocalCluster.create(directory, Ports.free(), shape);
+        this.local = local;
         try {
             for (int id = 1; id <= NODES; id++) {
                 start(id);
@@ -41,7 +46,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             local.foundIfNew(() -> {});
             await().atMost(Duration.ofMinutes(2))
                     .until(() -> local.nodes().stream().allMatch(LocalCluster::isReady));
-            client = ClusterOptions.of(directory).client().open();
+            client = ClusterOptions.of(local.directory()).client().open();
         } catch (IOException | RuntimeException e) {
             running.values().forEach(Node::close);
             throw e;

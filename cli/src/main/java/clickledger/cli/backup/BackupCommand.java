@@ -4,18 +4,17 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.backup.Backup;
-import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupLocation;
 import clickledger.cluster.config.ConfigException;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "backup", description = "Add a snapshot of the running cluster to a folder, copying only what is new.")
+@Command(
+        name = "backup",
+        description = "Add a snapshot of the running cluster to a folder or a bucket, copying only what is new.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand implements Callable<Integer> {
     @Mixin
@@ -24,8 +23,12 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder of this cluster's backups.")
-    private Path folder;
+    @Option(
+            names = "--out",
+            required = true,
+            paramLabel = "DIR|URL",
+            description = "Where this cluster's backups are: a folder, or s3://BUCKET/PREFIX.")
+    private BackupLocation location;
 
     @Option(names = "--keep", defaultValue = "3", paramLabel = "N", description = "How many snapshots to keep (3).")
     private int keep;
@@ -41,34 +44,20 @@ public final class BackupCommand implements Callable<Integer> {
             throw new ConfigException("--keep must be at least 1");
         }
         try (ClickLedgerClient client = cluster.client().open()) {
-            Backup.Result result = take(new Backup(
-                    new HttpBackupSource(client), new BackupFolder(folder), line -> output.progress("%s", line)));
+            Backup.Result result = location.write(
+                    line -> output.progress("warning: %s", line),
+                    folder -> new Backup(new HttpBackupSource(client), folder, line -> output.progress("%s", line))
+                            .take(keep, recheck));
             output.report(
                     result,
                     done -> output.line(
                             "Snapshot %s in %s is complete up to %s. It took %,d new files, of %,d bytes.",
-                            done.snapshot(), folder, done.completeThrough(), done.copiedFiles(), done.copiedBytes()));
-            requireWhole(result);
-        }
-        return 0;
-    }
-
-    private void requireWhole(Backup.Result result) throws IOException {
-        List<String> lost = result.lostFiles();
-        if (!lost.isEmpty()) {
-            throw new IOException("snapshot " + result.snapshot() + " was taken, but " + folder.resolve(lost.getFirst())
-                    + " is missing or damaged, and no replica gives it"
-                    + (lost.size() == 1 ? "" : ". So are " + (lost.size() - 1) + " more, which --json lists"));
-        }
-    }
-
-    private Backup.Result take(Backup backup) throws IOException {
-        try (Closeable _ = BackupFolder.lock(folder)) {
-            try {
-                return backup.take(keep, recheck);
-            } finally {
-                BackupFolder.keepToOwner(folder, line -> output.progress("warning: %s", line));
+                            done.snapshot(), location, done.completeThrough(), done.copiedFiles(), done.copiedBytes()));
+            String loss = result.loss(location).orElse(null);
+            if (loss != null) {
+                throw new IOException(loss);
             }
         }
+        return 0;
     }
 }

@@ -5,6 +5,7 @@ import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupLocation;
 import clickledger.cluster.backup.LostFiles;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
@@ -44,8 +45,12 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--from", required = true, paramLabel = "DIR", description = "The folder of the backups.")
-    private Path from;
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "DIR|URL",
+            description = "Where the backups are: a folder, or s3://BUCKET/PREFIX.")
+    private BackupLocation from;
 
     @Option(names = "--config", paramLabel = "DIR", description = "A node's folder, written by init --from-backup.")
     private @Nullable Path configDir;
@@ -67,12 +72,19 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        try (BackupFolder folder = from.open()) {
+            restoreFrom(folder);
+        }
+        return 0;
+    }
+
+    private void restoreFrom(BackupFolder folder) throws IOException {
         Restore restore;
         if (localDir != null && configDir == null) {
-            restore = createLocal(localDir);
+            restore = createLocal(folder, localDir);
         } else if (configDir != null && localDir == null && snapshot == null && settings.isEmpty()) {
             NodeConfig config = NodeConfig.read(configDir);
-            restore = Restore.forNode(new BackupFolder(from), config);
+            restore = Restore.forNode(folder, config);
             restore.seed(config, NodeFiles.firstDisks(config).orElse(null), lost);
         } else {
             throw new ConfigException("give either --dir, or --config without --snapshot and --set");
@@ -88,7 +100,6 @@ public final class RestoreCommand implements Callable<Integer> {
                         restore.revivedTokens(),
                         lost.names()),
                 this::describe);
-        return 0;
     }
 
     private void describe(Result done) {
@@ -128,8 +139,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 : String.join(", ", names.subList(0, MAX_NAMED_TOKENS)) + " and " + more + " more, which --json lists";
     }
 
-    private Restore createLocal(Path directory) throws IOException {
-        Restore restore = Restore.of(new BackupFolder(from), snapshot, settings);
+    private Restore createLocal(BackupFolder folder, Path directory) throws IOException {
+        Restore restore = Restore.of(folder, snapshot, settings);
         if (!EarlierAttempt.isAllIn(directory)) {
             LocalCluster.requireVacant(directory);
         }

@@ -5,6 +5,7 @@ import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.NewCluster;
 import clickledger.cli.node.NodeAddress;
 import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupLocation;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
@@ -45,9 +46,9 @@ public final class InitCommand implements Callable<Integer> {
             description = NodeAddress.DESCRIPTION)
     List<NodeAddress> nodes = new ArrayList<>();
 
-    @Option(names = "--from-backup", paramLabel = "DIR", description = "Go on from a backup; see docs/backup.md.")
+    @Option(names = "--from-backup", paramLabel = "DIR|URL", description = "Go on from a backup; see docs/backup.md.")
     @Nullable
-    Path backup;
+    BackupLocation backup;
 
     @Option(names = "--snapshot", paramLabel = "NAME", description = "With --from-backup: which one (the newest).")
     @Nullable
@@ -100,6 +101,8 @@ public final class InitCommand implements Callable<Integer> {
         if (backup == null) {
             return fresh;
         }
-        return fresh.continuing(Restore.of(new BackupFolder(backup), snapshot, creation.settings));
+        try (BackupFolder folder = backup.open()) {
+            return fresh.continuing(Restore.of(folder, snapshot, creation.settings));
+        }
     }
 }

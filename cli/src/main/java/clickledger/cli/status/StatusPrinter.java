@@ -45,6 +45,15 @@ record StatusPrinter(
         if (health.path("survives").isString()) {
             output.line("%-11s %s", "survives", health.get("survives").stringValue());
         }
+        JsonNode backup = health.path("backup");
+        if (backup.isObject()) {
+            JsonNode age = backup.get("age_ms");
+            output.line(
+                    "%-11s %s in %s",
+                    "snapshot",
+                    age.isNumber() ? age.longValue() / 1000 + " s old," : "none is known yet",
+                    backup.get("url").stringValue());
+        }
         if (!health.at("/upgrade/state").stringValue("none").equals("none")) {
             output.line("%-11s %s", "upgrade", UpgradeCommand.summary(health.get("upgrade")));
         }

@@ -10,6 +10,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.Durable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,6 +35,9 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     static final String SCRUBBED = "scrubbed";
 
     private static final int FORMAT = 1;
+
+    /** A note's number, divided by this, is at least that of the newest snapshot when it was made. */
+    private static final long NOTES_PER_SNAPSHOT = 1_000_000;
 
     private static final Pattern OWN_NAME = Pattern.compile("(\\d{1,18})-([0-9a-f]{8})-(.+)");
 
@@ -108,7 +112,10 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     /** Notes a checkpoint's files for the next pruning, durably, so that no crash leaves them for good. */
     void mayBecomeUnneeded(List<FileRef> listed) throws IOException {
         long last = notes().stream().mapToLong(Long::parseLong).max().orElse(0);
-        SmallBlob.write(store, candidates("/" + (last + 1)), FORMAT, new Candidates(passing(listed)));
+        long number = Math.max(last + 1, new BackupFolder(store).newestNumber() * NOTES_PER_SNAPSHOT);
+        while (!store.putIfAbsent(candidates("/" + number), Durable.encode(FORMAT, new Candidates(passing(listed))))) {
+            number++;
+        }
     }
 
     /** Archive files are needed for ever, and parts name no others. So pruning never has to read a part. */
@@ -136,9 +143,16 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
                 .toList());
     }
 
-    /** Deletes the files that may have become unneeded, but for those that {@code kept} lists. */
-    void prune(Set<FileRef> kept) throws IOException {
+    /**
+     * Deletes the files that may have become unneeded, but for those that the snapshots up to {@code newest} keep. In a bucket
+     * another backup may have noted files that are newer than those snapshots. So a note waits for the second snapshot after it,
+     * which began later. A file that this lacks is gone from the cluster, and no backup can come to need it.
+     */
+    void prune(Set<FileRef> kept, long newest) throws IOException {
         for (String name : notes()) {
+            if (store.isBucket() && newest < Long.parseLong(name) / NOTES_PER_SNAPSHOT + 2) {
+                continue;
+            }
             String path = candidates("/" + name);
             List<FileRef> noted = SmallBlob.readUnlessDamaged(store, path, FORMAT, Candidates.class)
                     .map(Candidates::files)

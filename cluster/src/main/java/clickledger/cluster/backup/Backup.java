@@ -29,12 +29,23 @@ import java.util.function.Function;
 /**
  * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
  * Then a short round takes new checkpoints that fit together, and copies the little that they add. Nothing is pinned, so
- * a round starts again if a replica drops a file under it. The caller keeps other backups out of the folder.
+ * a round starts again if a replica drops a file under it.
  */
 public final class Backup {
     /** Of the {@code lostFiles}, neither the folder nor a replica has a sound copy. They are paths in the folder. */
     public record Result(
-            String snapshot, String completeThrough, long copiedFiles, long copiedBytes, List<String> lostFiles) {}
+            String snapshot, String completeThrough, long copiedFiles, long copiedBytes, List<String> lostFiles) {
+        /** The lost files in words. */
+        public Optional<String> loss(BackupLocation location) {
+            return lostFiles.stream()
+                    .findFirst()
+                    .map(first -> "snapshot " + snapshot + " was taken, but " + first + " in " + location
+                            + " is missing or damaged, and no replica gives it"
+                            + (lostFiles.size() == 1
+                                    ? ""
+                                    : ". So are " + (lostFiles.size() - 1) + " more, which backup --json lists"));
+        }
+    }
 
     private static final int MAX_ROUNDS = 8;
     private static final Duration HOLD = Duration.ofMinutes(2);
@@ -58,6 +69,19 @@ public final class Backup {
 
     /** With {@code recheck} it reads all the files that the folder has already, and otherwise a share. It fetches the damaged ones again. */
     public Result take(int keep, boolean recheck) throws IOException {
+        long afterNumber = folder.newestNumber();
+        try {
+            return takeAfter(afterNumber, keep, recheck);
+        } catch (ConfigException refusal) {
+            // Another backup may have pruned what this one was reading.
+            if (folder.newestNumber() != afterNumber) {
+                throw folder.overtaken();
+            }
+            throw refusal;
+        }
+    }
+
+    private Result takeAfter(long afterNumber, int keep, boolean recheck) throws IOException {
         prepare(recheck);
         boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
         folder.makeRoom(keep);
@@ -72,7 +96,7 @@ public final class Backup {
         for (Map.Entry<ShardId, ShardBackup> shard : shards.entrySet()) {
             folder.files(shard.getKey()).noteLost(shard.getValue().lacking());
         }
-        String name = folder.add(snapshot);
+        String name = folder.add(snapshot, afterNumber);
         scrub(snapshot, hasUnreadFiles);
         // Otherwise only an older snapshot may be fit to restore.
         if (unsealedLoss(snapshot).isEmpty()) {

@@ -4,7 +4,6 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.config.ConfigException;
-import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
@@ -16,11 +15,8 @@ import clickledger.core.io.Format;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
-import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -39,14 +35,14 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
-public record BackupFolder(BlobStore store) {
+public record BackupFolder(BlobStore store) implements AutoCloseable {
     private static final int FORMAT = 2;
     private static final String SUFFIX = ".snapshot";
     private static final String ASKED_SUFFIX = ".asked";
     private static final String DROPPED_SUFFIX = ".dropped";
     private static final String HISTORY = "history";
-    private static final String LOCK = "lock";
-    private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
+    static final String LOCK = "lock";
+    static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     /** The root of a new disk has {@code lost+found}. */
     private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT = Set.of(
             LOCK,
@@ -70,39 +66,32 @@ public record BackupFolder(BlobStore store) {
         this(new FolderBlobStore(disk, shard -> shard + "/.drafts"));
     }
 
-    /**
-     * Creates the folder if need be, and keeps any other backup out until closed. It refuses a folder that is in use for
-     * something else.
-     */
-    public static Closeable lock(Path directory) throws IOException {
-        if (!Files.exists(directory)) {
-            Durable.createDirectories(directory);
-        }
-        BackupFolder folder = new BackupFolder(directory);
-        if (folder.snapshots().isEmpty()) {
-            requireOnlyOwnFiles(new LocalDisk(directory));
-        }
-        return FolderLock.take(directory.resolve(LOCK), "another backup is writing to " + directory);
+    @Override
+    public void close() {
+        store.close();
     }
 
-    /**
-     * The folder itself may be another user's mount point, so it is the shards' folders that keep others out. On a share whose modes
-     * are set by its mount, an open backup is still better than none.
-     */
-    public static void keepToOwner(Path directory, Consumer<String> warn) throws IOException {
-        List<String> open = new ArrayList<>();
-        for (String name : new LocalDisk(directory).list("")) {
-            if (SHARD_FOLDER.matcher(name).matches()) {
-                try {
-                    Durable.keepToOwner(directory.resolve(name));
-                } catch (FileSystemException _) {
-                    open.add(name);
-                }
+    /** An interrupted first backup has left files, and the next goes on from them. */
+    void requireOwn() throws IOException {
+        if (!snapshots().isEmpty()) {
+            return;
+        }
+        for (String name : store.list("")) {
+            boolean own = (SHARD_FOLDER.matcher(name).matches() && store.sizeBytes(name) < 0)
+                    ? store.list(BackedUpFiles.CANDIDATES).contains(name)
+                            || store.list(name).stream().allMatch(BackedUpFiles::isOwn)
+                    : BEFORE_THE_FIRST_SNAPSHOT.contains(name);
+            if (!own) {
+                throw new ConfigException(describe() + " holds " + name
+                        + ", which no backup wrote; give a new or empty folder, or one with this cluster's backups");
             }
         }
-        if (!open.isEmpty()) {
-            warn.accept("other users may be able to read the clicks in " + directory + ", since the mode of "
-                    + String.join(", ", open) + " can't be changed to 700; restrict the mount or the folder above");
+    }
+
+    /** Some stores ignore the condition, and two backups could then both take a snapshot's number for their own. */
+    void requireConditionalWrites() throws IOException {
+        if (store.putIfAbsent(LOCK, new byte[] {1}) && store.putIfAbsent(LOCK, new byte[] {2})) {
+            throw new ConfigException(describe() + " ignores conditional writes (If-None-Match), which backups need");
         }
     }
 
@@ -124,6 +113,12 @@ public record BackupFolder(BlobStore store) {
             throw new ConfigException(describe() + " holds no finished backup");
         }
         return snapshots.getLast();
+    }
+
+    /** Zero before the first. */
+    long newestNumber() throws IOException {
+        List<String> snapshots = snapshots();
+        return snapshots.isEmpty() ? 0 : Long.parseLong(snapshots.getLast());
     }
 
     /** Wrong bytes give a {@link DamagedFileException}, and a read that fails, which may pass, an {@link IOException}. */
@@ -206,12 +201,18 @@ public record BackupFolder(BlobStore store) {
         return new BackedUpFiles(store, shard);
     }
 
-    /** Ends a backup, whose files must all be there, and returns its name. */
-    String add(Snapshot snapshot) throws IOException {
-        String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
-        SmallBlob.write(store, name + SUFFIX, FORMAT, snapshot);
+    /** Ends a backup, whose files must all be there, and returns its name. It fails unless the newest is still the one that the backup began after. */
+    String add(Snapshot snapshot, long afterNumber) throws IOException {
+        String name = String.format(Locale.ROOT, "%06d", afterNumber + 1);
+        if (newestNumber() != afterNumber || !store.putIfAbsent(name + SUFFIX, Durable.encode(FORMAT, snapshot))) {
+            throw overtaken();
+        }
         SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
         return name;
+    }
+
+    IOException overtaken() {
+        return new IOException("another backup has added a snapshot to " + describe() + " meanwhile");
     }
 
     /**
@@ -236,6 +237,7 @@ public record BackupFolder(BlobStore store) {
      */
     void prune(int keep, Consumer<String> progress) throws IOException {
         List<String> newestFirst = snapshots().reversed();
+        long newest = newestFirst.isEmpty() ? 0 : Long.parseLong(newestFirst.getFirst());
         List<Pruning.Taken> later = new ArrayList<>();
         Map<ShardId, Set<FileRef>> kept = new LinkedHashMap<>();
         List<String> dropped = new ArrayList<>();
@@ -270,7 +272,8 @@ public record BackupFolder(BlobStore store) {
             store.move(name + SUFFIX, name + DROPPED_SUFFIX);
         }
         for (String file : store.list("")) {
-            if (file.matches("\\d{6,}\\" + DROPPED_SUFFIX) && !kept.isEmpty()) {
+            if (file.matches("\\d{6,}\\" + DROPPED_SUFFIX)
+                    && Long.parseLong(file.replace(DROPPED_SUFFIX, "")) < newest) {
                 deleteDropped(file, kept);
             }
             if (file.matches("\\d{6,}\\" + ASKED_SUFFIX) && store.sizeBytes(file.replace(ASKED_SUFFIX, SUFFIX)) < 0) {
@@ -278,7 +281,7 @@ public record BackupFolder(BlobStore store) {
             }
         }
         for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
-            files(shard.getKey()).prune(shard.getValue());
+            files(shard.getKey()).prune(shard.getValue(), newest);
         }
     }
 
@@ -326,19 +329,5 @@ public record BackupFolder(BlobStore store) {
             }
         }
         store.delete(file);
-    }
-
-    /** An interrupted first backup has left files, and the next goes on from them. */
-    private static void requireOnlyOwnFiles(Disk disk) throws IOException {
-        for (String name : disk.list("")) {
-            boolean own = (SHARD_FOLDER.matcher(name).matches() && disk.sizeBytes(name) < 0)
-                    ? disk.exists(BackedUpFiles.CANDIDATES + "/" + name)
-                            || disk.list(name).stream().allMatch(BackedUpFiles::isOwn)
-                    : BEFORE_THE_FIRST_SNAPSHOT.contains(name);
-            if (!own) {
-                throw new ConfigException(disk.describe("") + " holds " + name
-                        + ", which no backup wrote; give a new or empty folder, or one with this cluster's backups");
-            }
-        }
     }
 }

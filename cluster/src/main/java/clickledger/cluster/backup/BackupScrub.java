@@ -15,7 +15,7 @@ import java.util.Set;
 /**
  * Reads a share of one shard's backed-up files, from where the last backup stopped, and copies the damaged ones again while the
  * cluster still has them. The share follows from what the backup copied, so a whole pass takes a sixteenth of the folder's age
- * however often backups run.
+ * however often backups run. Of a bucket it reads only as much as was copied.
  */
 final class BackupScrub {
     private static final int READ_PER_COPIED_BYTE = 16;
@@ -36,7 +36,9 @@ final class BackupScrub {
     /** Without {@code readsShare} it only retries and notes the files that are lacking. */
     void run(Checkpoint newest, boolean readsShare) throws IOException {
         ScrubProgress at = files.scrubProgress();
-        leftBytes = Math.max(MIN_SHARE_BYTES, READ_PER_COPIED_BYTE * backup.copiedBytes());
+        leftBytes = files.store().isBucket()
+                ? Math.max(1, backup.copiedBytes())
+                : Math.max(MIN_SHARE_BYTES, READ_PER_COPIED_BYTE * backup.copiedBytes());
         Set<FileRef> listed = Set.copyOf(newest.files());
         for (NamedFile lacking : at.unrepaired()) {
             if (lacking.isAmong(listed)) {

@@ -115,7 +115,13 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
     }
 
     public ClusterDefinition define(ClusterDefinition fresh) throws IOException {
-        return fresh.continuing(snapshot.spec(), name, folder.sha256(name));
+        return fresh.continuing(
+                snapshot.spec(),
+                new ClusterDefinition.Origin(
+                        snapshot.spec().clusterId(),
+                        name,
+                        folder.sha256(name),
+                        snapshot.spec().manualClock() ? null : snapshot.completeThroughMs()));
     }
 
     /** Reads these shards' files through, and throws if one is damaged. A restore that this one replaces may be their only sound copy. */

@@ -13,22 +13,30 @@ import java.util.zip.CheckedOutputStream;
 
 /**
  * Keeps backups and cold files: whole objects, under keys with slashes. It asks for nothing that a bucket can't do. Every call may
- * wait, and is safe for any thread. One process writes at a time, and any number may read.
+ * wait, and is safe for any thread.
  *
  * <p>An {@link UnreadableException} means that stored bytes are lost. Any other failure may pass.
  */
-public interface BlobStore {
+public interface BlobStore extends AutoCloseable {
+    /** Then no lock keeps a second writer out, its reads are billed, and its keeper looks after its disks. */
+    default boolean isBucket() {
+        return false;
+    }
+
     /** For an object of any size, whose key has a slash. It appears whole and durably, in place of any other, or not at all. */
     FileStore.Sink create(String key) throws IOException;
 
     /** The same for a small one, which only its owner may read. */
     void put(String key, byte[] content) throws IOException;
 
+    /** The same, unless the key is taken. Tells whether the object is now this one. */
+    boolean putIfAbsent(String key, byte[] content) throws IOException;
+
     /** A small object, or nothing if there is none. */
     Optional<byte[]> get(String key) throws IOException;
 
-    /** Exactly {@code length} bytes, unchecked. */
-    byte[] get(String key, long offset, int length) throws IOException;
+    /** All of an object of that size, unchecked. */
+    void read(String key, long sizeBytes, OutputStream into) throws IOException;
 
     /** It is -1 if there is no such object. */
     long sizeBytes(String key) throws IOException;
@@ -44,6 +52,9 @@ public interface BlobStore {
 
     /** How a message names the object to an operator. */
     String describe(String key);
+
+    @Override
+    default void close() {}
 
     /** Gives a file's bytes, or throws. */
     interface Source {
@@ -64,16 +75,7 @@ public interface BlobStore {
         if (sizeBytes != file.sizeBytes()) {
             throw new DamagedFileException(describe(key), sizeBytes < 0 ? "it is missing" : "it has another size");
         }
-        int pieceBytes = 1 << 20;
-        copyChecked(
-                key,
-                file,
-                out -> {
-                    for (long offset = 0; offset < sizeBytes; offset += pieceBytes) {
-                        out.write(get(key, offset, (int) Math.min(pieceBytes, sizeBytes - offset)));
-                    }
-                },
-                into);
+        copyChecked(key, file, out -> read(key, sizeBytes, out), into);
     }
 
     private void copyChecked(String key, FileRef file, Source source, OutputStream into) throws IOException {

@@ -5,6 +5,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.function.UnaryOperator;
 
 /** Keeps each object as a file whose path is its key. The simulation gives it a disk that fails. */
 public final class FolderBlobStore implements BlobStore {
+    private static final int PIECE_BYTES = 1 << 20;
+
     private final Disk disk;
     private final UnaryOperator<String> draftsOf;
 
@@ -59,14 +62,26 @@ public final class FolderBlobStore implements BlobStore {
         disk.replace(key, content);
     }
 
+    /** One process writes at a time. */
+    @Override
+    public boolean putIfAbsent(String key, byte[] content) throws IOException {
+        boolean absent = sizeBytes(key) < 0;
+        if (absent) {
+            put(key, content);
+        }
+        return absent;
+    }
+
     @Override
     public Optional<byte[]> get(String key) throws IOException {
         return disk.read(key);
     }
 
     @Override
-    public byte[] get(String key, long offset, int length) throws IOException {
-        return disk.read(key, offset, length);
+    public void read(String key, long sizeBytes, OutputStream into) throws IOException {
+        for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
+            into.write(disk.read(key, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset)));
+        }
     }
 
     @Override

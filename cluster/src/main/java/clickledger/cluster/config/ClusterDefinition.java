@@ -43,11 +43,13 @@ public record ClusterDefinition(
      * A snapshot in another cluster's backups.
      *
      * @param sha256 of its file, since each folder of backups numbers its own. Earlier releases kept none
+     * @param throughMs up to when it is complete. The cluster time starts there, so that the senders' backlog is not too old
      */
     public record Origin(
             String clusterId,
             String snapshot,
-            @Since(2) @Nullable String sha256) {}
+            @Since(2) @Nullable String sha256,
+            @Since(3) @Nullable Long throughMs) {}
 
     private static final int FORMAT = 1;
     static final String FILE = "cluster.def";
@@ -121,7 +123,7 @@ public record ClusterDefinition(
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
-    public ClusterDefinition continuing(ClusterSpec old, String snapshot, @Nullable String sha256) {
+    public ClusterDefinition continuing(ClusterSpec old, Origin origin) {
         ClusterSpec same = new ClusterSpec(
                 spec.clusterId(),
                 old.createdAtMs(),
@@ -136,14 +138,7 @@ public record ClusterDefinition(
                 old.segmentRows(),
                 old.births());
         return new ClusterDefinition(
-                same,
-                replicas,
-                founders,
-                adminTokenSha256,
-                local,
-                settings,
-                new Origin(old.clusterId(), snapshot, sha256),
-                formatVersion);
+                same, replicas, founders, adminTokenSha256, local, settings, origin, formatVersion);
     }
 
     /** Whether it may be sent generated traffic, which it bills like any other. */

@@ -58,6 +58,15 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
 
+    public static final Setting<BucketUrl> BACKUP_URL =
+            new Setting<>("backup.url", "", BucketUrl.FORM, BucketUrl::parse);
+    public static final Setting<Duration> BACKUP_INTERVAL = new Setting<>(
+            "backup.interval",
+            "90s",
+            "a duration such as 90s, from 1s to 1d",
+            text -> SettingText.within(SettingText.duration(text), Duration.ofSeconds(1), Duration.ofDays(1)));
+    public static final Setting<Integer> BACKUP_KEEP = number("backup.keep", "5", 1, 1000);
+
     /** Fixed when the cluster is created. */
     public static final List<Setting<?>> OF_CLUSTER =
             List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS, PURPOSE);
@@ -84,7 +93,10 @@ public record Setting<T>(String name, String fallback, String expected, Function
             COLD_DIR,
             COPY_RATE,
             SCRUB_RATE,
-            SLOW_MS);
+            SLOW_MS,
+            BACKUP_URL,
+            BACKUP_INTERVAL,
+            BACKUP_KEEP);
 
     /** Whether a cluster's bills are real. */
     public enum Purpose {

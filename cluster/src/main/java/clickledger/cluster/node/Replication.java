@@ -1,5 +1,6 @@
 package clickledger.cluster.node;
 
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.Holdings;
 import clickledger.cluster.host.RaftHost;
@@ -93,6 +94,11 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
+        NodeClock.Saved latest = ClockFile.latestOf(file, spare);
+        ClusterDefinition.Origin origin = config.definition().origin();
+        if (latest == null && origin != null && origin.throughMs() != null) {
+            latest = new NodeClock.Saved(origin.throughMs(), 0, 0, 0);
+        }
         return new NodeClock(
                 new NodeClock.Surroundings(
                         config.nodeId(),
@@ -105,6 +111,6 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                             file.save(saved);
                             spare.save(saved);
                         }),
-                ClockFile.latestOf(file, spare));
+                latest);
     }
 }

@@ -223,7 +223,7 @@ class AgedBackupTest {
         if (last != null) {
             files.mayBecomeUnneeded(last.files());
         }
-        files.prune(new HashSet<>(taken.files()));
+        files.prune(new HashSet<>(taken.files()), 1);
         last = taken;
         return backup;
     }

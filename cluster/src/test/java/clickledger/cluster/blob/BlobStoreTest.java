@@ -10,7 +10,6 @@ import clickledger.core.io.FileRef;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,7 +48,6 @@ class BlobStoreTest {
     @Test
     void anObjectIsReadListedMovedAndDeleted() throws IOException {
         assertThat(download()).isEqualTo(content);
-        assertThat(store.get(KEY, 5, 3)).isEqualTo(Arrays.copyOfRange(content, 5, 8));
 
         store.put("shard/deeper/small", new byte[] {1});
         store.move(KEY, "shard/moved");

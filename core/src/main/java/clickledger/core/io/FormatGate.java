@@ -53,10 +53,11 @@ public enum FormatGate {
     /** Credits, their role, and the entry that cuts them before each seal. */
     CREDITS(3),
 
-// Sealing and comparing replicas
+    // Sealing and comparing replicas
 
-// Files, backups and tokens
-;
+    // Files, backups and tokens
+    /** The role for backups, and the request for a node's report on them. */
+    BACKUP_TO_BUCKET(3);
 
     private final int since;
 

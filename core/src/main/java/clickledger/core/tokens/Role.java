@@ -18,6 +18,9 @@ public enum Role {
     /** Gives credits and charges, and reads them. */
     @Since(3)
     CREDITS,
+    /** Takes backups, and so reads all stored data. It changes nothing. */
+    @Since(3)
+    BACKUP,
     /** May do everything, since it can create any token. */
     OPERATOR
 }

@@ -101,7 +101,9 @@ class WireTest {
         for (Role role : Role.values()) {
             Object value = new TokenRequests.Create("name", role, null, "hash", "admin");
             assertThat(Header.read(Wire.encode(value), 0))
-                    .isEqualTo(new Header("tokens.create", role == Role.SPEND || role == Role.CREDITS ? 3 : 1));
+                    .isEqualTo(new Header(
+                            "tokens.create",
+                            role == Role.SPEND || role == Role.CREDITS || role == Role.BACKUP ? 3 : 1));
             assertThat(Wire.decode(Wire.encode(value), Object.class)).isEqualTo(value);
         }
     }

@@ -10,6 +10,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetFirstOwnPeriod;
 import clickledger.core.time.GetClusterTime;
+import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The steps that {@code clickledger backup} takes, and the gap that a restore leaves. All are for operators alone. */
+/** The steps that {@code clickledger backup} takes, and the gap that a restore leaves. */
 public final class BackupRoutes {
     private static final String CBOR = "application/cbor";
     private static final String SHARD = "/v1/backup/shards/{shard}";
@@ -62,27 +63,33 @@ public final class BackupRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/backup/spec", "What was fixed at the cluster's creation, its secret hash key included")
+                        .allow(Role.BACKUP)
                         .audited()
                         .to(CBOR, _ -> CompletableFuture.completedFuture(cbor(node.spec()))),
                 Route.post("/v1/backup/hold", "Make the click shards keep the batches they deliver, for some seconds")
+                        .allow(Role.BACKUP)
                         .takes(Hold.class)
                         .json(Hold.class, this::hold),
                 Route.get(SHARD, "The nodes that serve a shard")
+                        .allow(Role.BACKUP)
                         .json(
                                 Holders.class,
                                 call -> CompletableFuture.completedFuture(new Holders(
                                         node.shards().servingNodes(shard(call)),
                                         node.shards().votingNodes(shard(call))))),
                 Route.post(SHARD + "/checkpoint", "Make a shard's replicas take a checkpoint")
+                        .allow(Role.BACKUP)
                         .json(
                                 Logged.class,
                                 call -> node.ask(shard(call), new SaveCheckpoint())
                                         .thenApply(logged -> new Logged(logged.index()))),
                 Route.get(SHARD + "/checkpoint", "One replica's latest checkpoint")
+                        .allow(Role.BACKUP)
                         .audited()
                         .query(NODE)
                         .to(CBOR, call -> replica(call).checkpoint().thenApply(BackupRoutes::cbor)),
                 Route.get(SHARD + "/files/{name}", "One mebibyte of a file that a checkpoint names")
+                        .allow(Role.BACKUP)
                         .audited()
                         .query(
                                 NODE,

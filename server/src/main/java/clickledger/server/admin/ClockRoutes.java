@@ -2,6 +2,7 @@ package clickledger.server.admin;
 
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.replica.Request;
+import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
@@ -36,6 +37,7 @@ public record ClockRoutes(NodeServices node) {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/clock", "The cluster time, and how far it is from the machines' clocks")
+                        .allow(Role.BACKUP)
                         .json(ClockView.class, _ -> ask(new ClockStatus.Read())),
                 Route.post("/v1/clock/confirm", "Move the cluster time to the machines' clocks, which show this time")
                         .audited()

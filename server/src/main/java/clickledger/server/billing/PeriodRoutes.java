@@ -54,7 +54,7 @@ public final class PeriodRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods", "The billing periods up to today's, oldest first")
-                        .allow(Role.FRAUD, Role.FINANCE)
+                        .allow(Role.FRAUD, Role.FINANCE, Role.BACKUP)
                         .query(Parameter.optional("from", "The first period to list."))
                         .paged()
                         .json(Periods.class, this::periods),

@@ -1,5 +1,6 @@
 package clickledger.server.node;
 
+import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
@@ -122,6 +123,8 @@ public final class Node implements AutoCloseable {
                 () -> peers.clock().status().wallMs(),
                 machine.loop(),
                 transport);
+        own(ContinuousBackup.start(
+                config, transport, router, () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId()));
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
         NodeServices services = new NodeServices(

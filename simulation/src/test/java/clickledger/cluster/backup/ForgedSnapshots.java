@@ -8,6 +8,6 @@ public final class ForgedSnapshots {
     private ForgedSnapshots() {}
 
     public static String add(BackupFolder folder, Snapshot snapshot) throws IOException {
-        return folder.add(snapshot);
+        return folder.add(snapshot, folder.newestNumber());
     }
 }

@@ -73,7 +73,7 @@ public final class World {
 
     /** Before anything has run. */
     public void restore(Restore restore) throws IOException {
-        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", restore.name(), null));
+        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", restore.name(), null, null));
         for (Node node : nodes) {
             restore.seed(new Seeding(node.config(), node.dataDisk()));
         }

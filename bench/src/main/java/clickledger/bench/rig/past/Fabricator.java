@@ -1,5 +1,6 @@
 package clickledger.bench.rig.past;
 
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.ColdProgress;
@@ -48,7 +49,10 @@ public final class Fabricator {
     public static void seed(Past past, NodeConfig config) throws IOException {
         new Fabricator(past, config).seed();
         // Only a cluster with an origin begins its logs behind checkpoints.
-        config.definition().continuing(past.spec(), "fabricated", null).write(config.configDir());
+        config.definition()
+                .continuing(
+                        past.spec(), new ClusterDefinition.Origin(past.spec().clusterId(), "fabricated", null, null))
+                .write(config.configDir());
     }
 
     /** Puts the files from before the real days where a backup would have them. The caller makes the shard's folder. */

@@ -112,8 +112,13 @@ public final class TokenRoutes {
             throw Problem.conflict("the name admin is that of the token that creation made");
         }
         Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
-        if ((role == Role.SPEND && !node.allows(FormatGate.SPEND))
-                || (role == Role.CREDITS && !node.allows(FormatGate.CREDITS))) {
+        FormatGate gate = switch (role) {
+            case SPEND -> FormatGate.SPEND;
+            case CREDITS -> FormatGate.CREDITS;
+            case BACKUP -> FormatGate.BACKUP_TO_BUCKET;
+            default -> null;
+        };
+        if (gate != null && !node.allows(gate)) {
             throw Problem.conflict(
                     "no token can have the role " + Values.nameOf(role) + " until the upgrade is finished");
         }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Answers an operator's four questions from a survey. Each problem is a sentence that names the shard or node. */
+/** Answers an operator's questions from a survey. Each problem is a sentence that names the shard or node. */
 final class Diagnosis {
     /** Twice the promised freshness. */
     private static final long MAX_LAG_MS = 30_000;
@@ -37,7 +37,9 @@ final class Diagnosis {
         ACCEPTING,
         REPLICATED,
         FRESH,
-        SEALING
+        SEALING,
+        /** Only of a cluster that backs itself up. */
+        BACKUP
     }
 
     record Check(Question name, boolean ok, List<String> problems) {
@@ -53,11 +55,16 @@ final class Diagnosis {
 
     static List<Check> of(Survey survey) {
         Diagnosis diagnosis = new Diagnosis(survey);
-        return List.of(
+        List<Check> checks = new ArrayList<>(List.of(
                 new Check(Question.ACCEPTING, diagnosis.accepting()),
                 new Check(Question.REPLICATED, diagnosis.replicated()),
                 new Check(Question.FRESH, diagnosis.fresh()),
-                new Check(Question.SEALING, diagnosis.sealing()));
+                new Check(Question.SEALING, diagnosis.sealing())));
+        BackupHealth backup = BackupHealth.of(survey);
+        if (backup != null) {
+            checks.add(new Check(Question.BACKUP, backup.problems()));
+        }
+        return checks;
     }
 
     private List<String> accepting() {

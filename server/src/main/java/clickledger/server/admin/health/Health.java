@@ -40,7 +40,8 @@ public record Health(
         List<LedgerShard> ledgerShards,
         List<HotAd> hotAds,
         List<Mend> mends,
-        Upgrade upgrade) {
+        Upgrade upgrade,
+        @Nullable BackupHealth backup) {
 
     private static final Duration MENDS_SHOWN_FOR = Duration.ofDays(7);
 
@@ -171,7 +172,8 @@ public record Health(
                         .toList(),
                 hotAds(survey),
                 mends(survey.details(), measuredAt.minus(MENDS_SHOWN_FOR)),
-                upgrade);
+                upgrade,
+                BackupHealth.of(survey));
     }
 
     private static @Nullable String survives(Survey.Progress progress) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin.health;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
@@ -9,6 +10,7 @@ import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
@@ -62,7 +64,8 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, SideDisks.Report> sideDisks,
             Map<Integer, SetAside.Report> setAside,
             Map<Integer, CertificateWatch.Report> certificates,
-            Map<Integer, Doubts.Report> doubts) {
+            Map<Integer, Doubts.Report> doubts,
+            Map<Integer, ContinuousBackup.Report> backups) {
 
         List<SideDisks.Space> sideDisksOf(int node) {
             SideDisks.Report report = sideDisks.get(node);
@@ -104,7 +107,12 @@ public record Survey(Progress progress, Details details) {
         var certificates = fromNodes(node, ids, new CertificateWatch.Read());
         var doubts = fromEach(ids, id -> Doubts.ask(node.shards(), id, new Doubts.Read(), TIMEOUT_MS));
         var setAside = fromEach(ids, id -> SetAsideRoutes.ask(node, id, new SetAside.Read(), TIMEOUT_MS));
-        return CompletableFuture.allOf(doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
+        var backups = fromNodes(
+                node,
+                node.allows(FormatGate.BACKUP_TO_BUCKET) ? ids : List.of(node.self()),
+                new ContinuousBackup.Read());
+        return CompletableFuture.allOf(
+                        backups, doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null),
                         clicks.join(),
@@ -113,7 +121,8 @@ public record Survey(Progress progress, Details details) {
                         sideDisks.join(),
                         setAside.join(),
                         certificates.join(),
-                        doubts.join()));
+                        doubts.join(),
+                        backups.join()));
     }
 
     static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {

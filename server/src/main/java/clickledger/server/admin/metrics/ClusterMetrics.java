@@ -1,6 +1,7 @@
 package clickledger.server.admin.metrics;
 
 import clickledger.cluster.aside.SetAside;
+import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.AvoidedNodes;
@@ -71,6 +72,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new CertificateWatch.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::certificate));
+        asked.add(node.shards()
+                .callNode(node.self(), new ContinuousBackup.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::backup));
         node.shardMap().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -146,6 +150,24 @@ final class ClusterMetrics {
                 "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
                 Labels.EMPTY,
                 seconds(clock.lagMs()));
+    }
+
+    private void backup(ContinuousBackup.Report report) {
+        samples.gauge(
+                "backup_complete_through_seconds",
+                "The time up to which the newest snapshot in backup.url is complete, or 0 if none is known.",
+                Labels.EMPTY,
+                report.completeThroughMs() == null ? 0 : report.completeThroughMs() / 1000.0);
+        samples.gauge(
+                "backup_interval_seconds",
+                "How often a snapshot is due, or 0 without a backup.url.",
+                Labels.EMPTY,
+                report.intervalMs() / 1000.0);
+        samples.gauge(
+                "backup_failing",
+                "Whether this node's last backup, or look at the bucket, has failed.",
+                Labels.EMPTY,
+                flag(report.failure() != null));
     }
 
     private void certificate(CertificateWatch.Report report) {

@@ -34,7 +34,7 @@ class RolesTest {
             GET /v1/clicks: fraud finance operator
             GET /v1/verdicts: fraud finance operator
             POST /v1/verdicts/lookup: fraud finance operator
-            GET /v1/periods: fraud finance operator
+            GET /v1/periods: fraud finance backup operator
             GET /v1/periods/{period}: fraud finance operator
             GET /v1/periods/{period}/invoices: finance operator
             GET /v1/periods/{period}/invoices/{advertiser}: advertiser finance operator
@@ -53,12 +53,18 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
             GET /v1/explain: fraud finance operator
-            GET /v1/status: ingest advertiser fraud finance spend operator
+            GET /v1/status: ingest advertiser fraud finance spend credits backup operator
             GET /v1/routes: ingest fraud finance spend operator
-            GET /v1/zone: ingest advertiser fraud finance spend operator
-            GET /v1/whoami: ingest advertiser fraud finance spend operator
+            GET /v1/zone: ingest advertiser fraud finance spend credits backup operator
+            GET /v1/whoami: ingest advertiser fraud finance spend credits backup operator
+            GET /v1/periods/{period}/credits.csv: finance operator
+            GET /v1/periods/{period}/credits.ndjson: finance operator
+            POST /v1/credits: credits operator
+            POST /v1/credits/preview: finance credits operator
+            GET /v1/credits: finance credits operator
+            GET /v1/advertisers/{advertiser}/credits: advertiser finance credits operator
             POST /v1/clock: operator
-            GET /v1/clock: operator
+            GET /v1/clock: backup operator
             POST /v1/clock/confirm: operator
             GET /v1/set-aside: operator
             POST /v1/set-aside/resend: operator
@@ -87,12 +93,12 @@ class RolesTest {
             POST /v1/nodes/{node}/duty: operator
             POST /v1/nodes/remove: operator
             POST /v1/replicas: operator
-            GET /v1/backup/spec: operator
-            POST /v1/backup/hold: operator
-            GET /v1/backup/shards/{shard}: operator
-            POST /v1/backup/shards/{shard}/checkpoint: operator
-            GET /v1/backup/shards/{shard}/checkpoint: operator
-            GET /v1/backup/shards/{shard}/files/{name}: operator
+            GET /v1/backup/spec: backup operator
+            POST /v1/backup/hold: backup operator
+            GET /v1/backup/shards/{shard}: backup operator
+            POST /v1/backup/shards/{shard}/checkpoint: backup operator
+            GET /v1/backup/shards/{shard}/checkpoint: backup operator
+            GET /v1/backup/shards/{shard}/files/{name}: backup operator
             GET /v1/gap: operator
             POST /v1/gap: operator
             POST /v1/tokens: operator

@@ -77,7 +77,8 @@ class HealthTest {
         return Health.of(
                 new Survey(
                         progress,
-                        new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts)),
+                        new Survey.Details(
+                                replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts, Map.of())),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }
