@@ -14,6 +14,7 @@ final class InvoiceCheck {
     private final Export export;
     private final int shard;
     private final SealedPeriod.LedgerShard sealed;
+    private boolean hasSeries;
     private long invoices;
     private long clicks;
     private BigDecimal costMicros = BigDecimal.ZERO;
@@ -28,6 +29,8 @@ final class InvoiceCheck {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
         database.set("credits", CreditCheck.sums(export));
+        hasSeries = ShapeCheck.columns(database, "${invoices}").size()
+                == Table.INVOICES.columns().size();
         checkLines(database);
         database.stream("""
                 SELECT i.* REPLACE (advertiser_id AS advertiser_id),
@@ -90,8 +93,7 @@ final class InvoiceCheck {
         require(isOwn, invoice, "belongs to another shard");
         // The files of 0.2.0 end before these two columns.
         require(
-                invoice.getMetaData().getColumnCount()
-                                < Table.INVOICES.columns().size()
+                !hasSeries
                         || (invoice.getString("series").equals(export.seal().series())
                                 && invoice.getString("salt")
                                         .matches(export.seal().commitsToTables() ? "[0-9a-f]{64}" : "")),
