@@ -79,6 +79,7 @@ final class DiskFaults {
                 this::mountLate,
                 this::mountAllLate,
                 this::flipBit,
+                this::loseLogWrite,
                 this::failReads,
                 this::failReadsInPlace,
                 this::failAllReadsForAWhile,
@@ -342,6 +343,15 @@ final class DiskFaults {
 
     private void flipBit(Node node) {
         damage(node, victims(node), node.dataDisk()::flipBit);
+    }
+
+    /** A synced sector holds what it did before: zeros, or the records of a file that was recycled. */
+    private void loseLogWrite(Node node) {
+        damage(node, node.dataDisk().randomFile(".*/log/log_.*\\.v2").stream().toList(), path -> {
+            if (!node.dataDisk().loseWrite(path)) {
+                node.promises().mayLoseTail(path);
+            }
+        });
     }
 
     private void failReads(Node node) {

@@ -64,6 +64,9 @@ class UnfinishedUpgradeTest {
         var _ = world.outside().callLeader(ShardId.CONTROL, new SaveCheckpoint(), 120_000);
         scheduler.runFor(30_000);
         assertThat(world.nodes()).noneMatch(node -> node.dataDisk().exists("control-0/checkpoint"));
+        assertThat(world.nodes().stream().flatMap(node -> node.dataDisk().paths(".*/log/log_.*").stream()))
+                .isNotEmpty()
+                .allMatch(path -> path.matches(".*/log_(inprogress_)?\\d+"));
 
         inspector.ask(ShardId.CONTROL, new RosterChange.RaiseFormat(3, version));
         scheduler.runFor(30_000);

@@ -1,5 +1,7 @@
 package clickledger.cluster.identity;
 
+import clickledger.core.io.FormatGate;
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
@@ -48,7 +50,7 @@ public final class DiskIdentity {
     private final BootMarks bootMarks;
     private final Founding founding;
     private final Vouching vouching;
-    private final int segmentBytes;
+    private final LogLayout layout;
     private final Map<ShardId, ReplicaLogs> replicas = new LinkedHashMap<>();
     private final CompletableFuture<List<ShardId>> shards = new CompletableFuture<>();
     private final Map<ShardId, String> damagedLogs = new ConcurrentHashMap<>();
@@ -61,7 +63,7 @@ public final class DiskIdentity {
             throws IOException {
         this.config = config;
         this.machine = machine;
-        segmentBytes = machine.logSegmentBytes();
+        layout = new LogLayout(machine.logSegmentBytes(), () -> directory.allows(FormatGate.RECYCLED_LOGS));
         loop = machine.loop();
         long newDiskId = randomId(machine);
         label = DiskLabel.readOrCreate(config, machine.data(), newDiskId);
@@ -223,7 +225,7 @@ public final class DiskIdentity {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + label.node() + " is stopping");
             }
             return step.apply(replicas.computeIfAbsent(
-                    shard, _ -> new ReplicaLogs(stored(shard), machine, vouching, segmentBytes)));
+                    shard, _ -> new ReplicaLogs(stored(shard), machine, vouching, layout)));
         });
     }
 

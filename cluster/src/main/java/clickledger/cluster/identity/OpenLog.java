@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.PhysicalLog;
 import clickledger.cluster.machine.Machine;
@@ -25,12 +26,12 @@ final class OpenLog implements PhysicalLog.MarkStore {
     private LongConsumer onMissed = _ -> {};
     private boolean closed;
 
-    OpenLog(ShardLogs stored, ShardLogs.Opened opened, Vouching vouching, Machine machine, int segmentBytes) {
+    OpenLog(ShardLogs stored, ShardLogs.Opened opened, Vouching vouching, Machine machine, LogLayout layout) {
         this.stored = stored;
         this.vouching = vouching;
         self = opened.log().self();
         run = DiskIdentity.randomId(machine);
-        log = new PhysicalLog(opened.log(), opened.proven(), run, machine.loop(), this, segmentBytes);
+        log = new PhysicalLog(opened.log(), opened.proven(), run, machine.loop(), this, layout);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
@@ -27,7 +28,7 @@ final class ReplicaLogs {
     private final Machine machine;
     private final NodeLoop loop;
     private final Vouching vouching;
-    private final int segmentBytes;
+    private final LogLayout layout;
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(Done.DONE);
     private @Nullable OpenLog current;
     private volatile boolean isStuck;
@@ -38,11 +39,11 @@ final class ReplicaLogs {
         void run() throws IOException;
     }
 
-    ReplicaLogs(ShardLogs stored, Machine machine, Vouching vouching, int segmentBytes) {
+    ReplicaLogs(ShardLogs stored, Machine machine, Vouching vouching, LogLayout layout) {
         this.stored = stored;
         this.machine = machine;
         this.vouching = vouching;
-        this.segmentBytes = segmentBytes;
+        this.layout = layout;
         loop = machine.loop();
     }
 
@@ -59,7 +60,7 @@ final class ReplicaLogs {
                 .thenCompose(_ -> bringBackMissed(checkpoint))
                 .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation, isStuck)))
                 .thenApply(recovered -> {
-                    OpenLog opened = new OpenLog(stored, recovered, vouching, machine, segmentBytes);
+                    OpenLog opened = new OpenLog(stored, recovered, vouching, machine, layout);
                     current = opened;
                     isStuck = false;
                     vouching.add(opened);

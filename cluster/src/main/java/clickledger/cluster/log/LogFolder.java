@@ -44,7 +44,8 @@ public record LogFolder(Disk disk, String path) {
         LogEpochs before = LogEpochs.NONE.extendedTo(new Mark(mark.run(), mark.count() - entryCount));
         LogRecord.Start origin = new LogRecord.Start(self, 0, before, ballot, base, base.index() + 1);
         create(origin);
-        try (LogWriter writer = new LogWriter(this, new LogState(origin), mark.run(), SEGMENT_BYTES, _ -> {})) {
+        LogLayout plain = new LogLayout(SEGMENT_BYTES, () -> false);
+        try (LogWriter writer = new LogWriter(this, new LogState(origin), new SpareFiles(this, 0), mark.run(), plain, _ -> {})) {
             for (long index = base.index() + 1; index <= base.index() + entryCount; index++) {
                 writer.write(new Write.Entries(index, List.of(entries.next())));
             }
@@ -74,12 +75,12 @@ public record LogFolder(Disk disk, String path) {
         boolean hasDamage = false;
         long lastTerm = 0;
         for (Segment segment : segments(_ -> {})) {
-            byte[] file = segment.readAll();
-            SegmentScan scan = SegmentScan.of(file);
+            Segment.Content content = segment.readAll();
+            SegmentScan scan = content.scan();
             hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
             for (int start : scan.starts()) {
                 LogRecord record = RecordFormat.decode(
-                        file, start, size -> new LogPayload(segment.place(start, size), size), segment.path());
+                        content.records(), start, size -> new LogPayload(segment.place(start, size), size), segment.path());
                 if (record instanceof LogRecord.Truncation(long firstIndex)) {
                     commands.tailMap(firstIndex).clear();
                 } else if (record instanceof LogRecord.Reset) {
@@ -115,7 +116,7 @@ public record LogFolder(Disk disk, String path) {
     /** The oldest first. */
     List<Segment> segments(Consumer<UnreadableException> onDamage) throws IOException {
         return disk.list(path).stream()
-                .flatMap(name -> Segment.named(disk, path, name, onDamage).stream())
+                .flatMap(name -> Segment.named(this, name, onDamage).stream())
                 .sorted(Comparator.comparingLong(segment -> segment.number))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.log;
 
+import java.util.OptionalLong;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
@@ -19,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter implements Closeable {
     private final LogFolder folder;
     private final LogState state;
+    private final SpareFiles spares;
     private final long run;
-    private final int segmentBytes;
+    private final LogLayout layout;
     private final Consumer<UnreadableException> onDamage;
     private final List<Placed> unsyncedPayloads = new ArrayList<>();
     private Disk.@Nullable Appender file;
@@ -29,11 +31,12 @@ final class LogWriter implements Closeable {
 
     private record Placed(LogPayload payload, LogPayload.Place place) {}
 
-    LogWriter(LogFolder folder, LogState state, long run, int segmentBytes, Consumer<UnreadableException> onDamage) {
+    LogWriter(LogFolder folder, LogState state, SpareFiles spares, long run, LogLayout layout, Consumer<UnreadableException> onDamage) {
         this.folder = folder;
         this.state = state;
-        this.run = run;
-        this.segmentBytes = segmentBytes;
+        this.spares = spares;
+this.run = run;
+        this.layout = layout;
         this.onDamage = onDamage;
     }
 
@@ -86,7 +89,7 @@ final class LogWriter implements Closeable {
 
     private void append(LogRecord record) throws IOException {
         RecordFormat.Encoded encoded = RecordFormat.encode(record);
-        Disk.Appender open = file == null || fileBytes + encoded.sizeBytes() > segmentBytes ? beginSegment() : file;
+        Disk.Appender open = file == null || !fits(encoded) ? beginSegment() : file;
         if (record instanceof LogRecord.Append(long _, Entry.Command(long _, LogPayload payload))) {
             unsyncedPayloads.add(new Placed(payload, state.segments.getLast().place(fileBytes, payload.sizeBytes())));
         }
@@ -94,17 +97,28 @@ final class LogWriter implements Closeable {
         state.apply(record);
     }
 
+    private boolean fits(RecordFormat.Encoded record) {
+        int recordBytes = fileBytes + record.sizeBytes();
+        return (state.segments.getLast().isInSectors ? Sectors.fileBytes(recordBytes) : recordBytes)
+                <= layout.segmentBytes();
+    }
+
     /** Syncs first, so that no segment is ever on disk without all of the one before. */
     private Disk.Appender beginSegment() throws IOException {
         sync();
         close();
-        long number = 1;
+        boolean inSectors = layout.allowsSectors().getAsBoolean();
+        long lastNumber = 0;
         if (!state.segments.isEmpty()) {
             state.segments.getLast().finish();
-            number += state.segments.getLast().number;
+            lastNumber = state.segments.getLast().number;
         }
-        Segment segment = new Segment(folder.disk(), folder.path(), number, true, onDamage);
-        Disk.Appender open = folder.disk().append(segment.path());
+        OptionalLong spare = inSectors ? spares.takeAfter(lastNumber) : OptionalLong.empty();
+        Segment segment = new Segment(folder, spare.orElseGet(spares::newNumber), inSectors, true, onDamage);
+        Disk.SectorAppender opened = spare.isPresent()
+                ? folder.disk().recycle(segment.path())
+                : folder.disk().append(segment.path());
+        Disk.Appender open = inSectors ? new Sectors.Writer(opened, segment.number) : opened;
         file = open;
         fileBytes = 0;
         fileRecords = 0;

@@ -1,5 +1,6 @@
 package clickledger.cluster.log;
 
+import java.util.Arrays;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.replica.Done;
@@ -57,17 +58,22 @@ public final class PhysicalLog implements RaftLog {
         void closed();
     }
 
+    private interface Chore {
+ void run() throws IOException;
+}
+
     private sealed interface Change {}
 
     private record Written(Write write) implements Change {}
 
     private record Trimmed(Base base) implements Change {}
 
-    /** @param obsolete the segments that may be deleted now */
+    /** @param obsolete the segments that nothing needs any more */
     private record Batch(int changes, int writes, LogEpochs runs, List<Segment> segments, List<Segment> obsolete) {}
 
     private final NodeLoop loop;
     private final LogFolder folder;
+    private final SpareFiles spares;
     private final MemberId self;
     private final MarkStore witnesses;
 
@@ -91,7 +97,7 @@ public final class PhysicalLog implements RaftLog {
     private @Nullable Throwable failure;
     private boolean busy;
     private volatile boolean proven;
-    private CompletableFuture<?> deleted = CompletableFuture.completedFuture(Done.DONE);
+    private CompletableFuture<?> tidied = CompletableFuture.completedFuture(Done.DONE);
     private @Nullable CompletableFuture<Done> closed;
 
     /**
@@ -102,13 +108,14 @@ public final class PhysicalLog implements RaftLog {
      * @param run random
      */
     public PhysicalLog(
-            RecoveredLog recovered, boolean proven, long run, NodeLoop loop, MarkStore witnesses, int segmentBytes) {
+            RecoveredLog recovered, boolean proven, long run, NodeLoop loop, MarkStore witnesses, LogLayout layout) {
         this.loop = loop;
         this.witnesses = witnesses;
         folder = recovered.folder;
         state = recovered.state;
         self = state.self;
-        writer = new LogWriter(folder, state, run, segmentBytes, recovered.laterDamage::complete);
+        spares = recovered.spares;
+writer = new LogWriter(folder, state, spares, run, layout, recovered.laterDamage::complete);
         this.proven = proven;
         stored = recovered.stored();
         segments = List.copyOf(state.segments);
@@ -116,6 +123,7 @@ public final class PhysicalLog implements RaftLog {
         baseIndex = state.base.index();
         voters = state.base.voters();
         noteVoters(stored.entries());
+        Arrays.stream(spares.all()).forEach(this::expireLater);
         Futures.orLog(recovered.laterDamage.thenAcceptAsync(this::fail, loop));
     }
 
@@ -325,7 +333,7 @@ public final class PhysicalLog implements RaftLog {
             for (int i = 0; i < batch.changes(); i++) {
                 unsyncedSinceMs.remove();
             }
-            delete(batch.obsolete());
+            batch.obsolete().forEach(segment -> tidy(() -> spares.recycle(segment).ifPresent(this::expireLater)));
         }
         if (closed != null) {
             closeFiles(closed);
@@ -344,15 +352,21 @@ public final class PhysicalLog implements RaftLog {
         }
     }
 
-    /** Beside the batches, which must not wait for it. What a crash or a failure leaves is found obsolete again. */
-    private void delete(List<Segment> obsolete) {
-        for (Segment segment : obsolete) {
-            deleted = deleted.thenCompose(_ -> loop.blocking(() -> {
-                        folder.disk().delete(segment.path());
-                        return Done.DONE;
-                    }))
-                    .exceptionally(trouble -> warn("delete a trimmed segment of", trouble));
-        }
+    /** Beside the batches, which must not wait for it. What a crash or a failure leaves is found again at the next start. */
+    private void tidy(Chore chore) {
+        tidied = tidied.thenCompose(_ -> loop.blocking(() -> {
+                    chore.run();
+                    return Done.DONE;
+                }))
+                .exceptionally(trouble -> warn("remove a trimmed segment of", trouble));
+    }
+
+    private void expireLater(long spare) {
+        loop.schedule(SpareFiles.KEEP_MS, () -> {
+            if (closed == null) {
+                tidy(() -> spares.expire(spare));
+            }
+        });
     }
 
     private CompletableFuture<Done> scrub(Iterator<Segment> rest, IntFunction<CompletableFuture<Done>> pace) {
@@ -366,7 +380,7 @@ public final class PhysicalLog implements RaftLog {
 
     private void closeFiles(CompletableFuture<Done> done) {
         waiting.clear();
-        Futures.orLog(deleted.thenCompose(_ -> loop.blocking(() -> {
+        Futures.orLog(tidied.thenCompose(_ -> loop.blocking(() -> {
                     writer.close();
                     return Done.DONE;
                 }))

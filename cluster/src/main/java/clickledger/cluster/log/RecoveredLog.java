@@ -23,6 +23,7 @@ public final class RecoveredLog {
 
     final LogFolder folder;
     final LogState state;
+    final SpareFiles spares;
 
     /** Completes, on any thread, when a payload turns out to be damaged later. */
     final CompletableFuture<UnreadableException> laterDamage;
@@ -33,8 +34,8 @@ public final class RecoveredLog {
     /** What {@link #sync} is to write back. */
     private final Map<Segment, LoneBit> lostBits = new LinkedHashMap<>();
 
-    /** The last segment, if a crash came before its first record was durable. */
-    private @Nullable Segment unbegun;
+    /** Files in which a crash came before the first record was durable. Their sectors would pass for those of the next writer. */
+    private final List<Segment> unbegun = new ArrayList<>();
 
     /** Why entries may be missing before {@link #entries}. */
     private @Nullable UnreadableException gap;
@@ -47,11 +48,13 @@ public final class RecoveredLog {
         laterDamage = new CompletableFuture<>();
         LogState replayed = folder.readOrigin().map(LogState::new).orElse(null);
         List<Segment> segments = folder.segments(laterDamage::complete);
+        spares = new SpareFiles(folder, segments.isEmpty() ? 0 : segments.getLast().number);
         List<Segment> skipped = new ArrayList<>();
+        long lastPlain = segments.stream().filter(segment -> !segment.isInSectors).mapToLong(segment -> segment.number).max().orElse(0);
         for (Segment segment : segments) {
-            boolean last = segment.number == segments.getLast().number;
+            boolean mayBeUnbegun = segment.isInSectors || segment.number == lastPlain;
             try {
-                replayed = replay(segment, last, replayed, skipped);
+                replayed = replay(segment, mayBeUnbegun, replayed, skipped);
             } catch (UnreadableException e) {
                 gap = e;
                 damagedEnd = e;
@@ -92,8 +95,8 @@ public final class RecoveredLog {
     /** Makes it durable as it was read: a killed process may have written records that it never synced, and they will count. */
     public void sync() throws IOException {
         Disk disk = folder.disk();
-        if (unbegun != null) {
-            disk.delete(unbegun.path());
+        for (Segment segment : unbegun) {
+            disk.delete(segment.path());
         }
         for (Map.Entry<Segment, LoneBit> lost : lostBits.entrySet()) {
             String path = lost.getKey().path();
@@ -117,11 +120,12 @@ public final class RecoveredLog {
     }
 
     /** @param skipped the unreadable segments just before this one */
-    private @Nullable LogState replay(Segment segment, boolean last, @Nullable LogState before, List<Segment> skipped)
+    private @Nullable LogState replay(Segment segment, boolean mayBeUnbegun, @Nullable LogState before, List<Segment> skipped)
             throws IOException {
-        byte[] file = segment.readAll();
-        SegmentScan scan = SegmentScan.of(file);
-        Optional<LoneBit> lost = scan.tail() == SegmentScan.Tail.UNFINISHED
+        Segment.Content content = segment.readAll();
+        byte[] file = content.records();
+        SegmentScan scan = content.scan();
+        Optional<LoneBit> lost = !segment.isInSectors && scan.tail() == SegmentScan.Tail.UNFINISHED
                 ? LoneBit.lostBy(file, scan.soundBytes(file))
                 : Optional.empty();
         if (lost.isPresent()) {
@@ -131,10 +135,15 @@ public final class RecoveredLog {
         }
         boolean damaged = scan.tail() == SegmentScan.Tail.DAMAGED;
         if (scan.starts().isEmpty()) {
-            if (damaged || !last) {
+            // If a file that seems unused had records, the next segment's first record shows that they are missing.
+            if (damaged || !mayBeUnbegun) {
                 throw segment.damaged("its first record fails its checksum");
             }
-            unbegun = segment;
+            if (content.isUnused() && segment.isReusable()) {
+                spares.add(segment.number);
+            } else {
+                unbegun.add(segment);
+            }
             return before;
         }
         damagedEnd = damaged ? segment.damaged("record " + (scan.starts().size() + 1) + " fails its checksum") : null;

@@ -1,5 +1,7 @@
 package clickledger.cluster.log;
 
+import java.util.List;
+import java.util.Locale;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import java.io.IOException;
@@ -11,13 +13,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One numbered file of a log. Its name says whether it is the last. One thread changes it, and any may read it. */
+/** One numbered file of a log. One thread changes it, and any may read it. */
 final class Segment {
-    private static final Pattern NAME = Pattern.compile("log_(inprogress_)?(\\d{1,18})");
+    private static final Pattern PLAIN_NAME = Pattern.compile("log_(inprogress_)?(\\d{1,18})");
+    private static final Pattern NAME_IN_SECTORS = Pattern.compile("log_(\\d{12})\\.v2");
+
     /** Entries are read in order, and no cache reads ahead for direct I/O. A replay must not wait for the disk at each. */
     private static final int READ_AHEAD_BYTES = 128 << 10;
 
     final long number;
+
+    /** Whether its records are in {@link Sectors}. A plain file has only the records, and its name says whether it is the last. */
+    final boolean isInSectors;
 
     /** No entry past this one that it holds is still part of the log. */
     volatile long lastIndex = Long.MAX_VALUE;
@@ -30,9 +37,10 @@ final class Segment {
     private final Consumer<UnreadableException> onDamage;
     private volatile boolean inProgress;
     private volatile boolean dropped;
+    private volatile boolean hasBadSector;
     private volatile @Nullable Window ahead;
 
-    /** A part of the file. Records never change, so one that is sound in here is right. */
+    /** A part of the records. Records never change, so one that is sound in here is right. */
     private record Window(int offset, byte[] bytes) {
         boolean holds(int start) {
             int at = start - offset;
@@ -44,31 +52,53 @@ final class Segment {
         }
     }
 
-    Segment(Disk disk, String folder, long number, boolean inProgress, Consumer<UnreadableException> onDamage) {
-        this.disk = disk;
-        this.folder = folder;
+    /** @param isUnused whether it is a spare, to which nothing has been written under its present name */
+    record Content(byte[] records, SegmentScan scan, boolean isUnused) {}
+
+    Segment(
+            LogFolder folder,
+            long number,
+            boolean isInSectors,
+            boolean inProgress,
+            Consumer<UnreadableException> onDamage) {
+        disk = folder.disk();
+        this.folder = folder.path();
         this.number = number;
+        this.isInSectors = isInSectors;
         this.inProgress = inProgress;
         this.onDamage = onDamage;
     }
 
-    static Optional<Segment> named(Disk disk, String folder, String name, Consumer<UnreadableException> onDamage) {
-        Matcher parts = NAME.matcher(name);
-        return parts.matches()
+    static Optional<Segment> named(LogFolder folder, String name, Consumer<UnreadableException> onDamage) {
+        Matcher inSectors = NAME_IN_SECTORS.matcher(name);
+        if (inSectors.matches()) {
+            return Optional.of(new Segment(folder, Long.parseLong(inSectors.group(1)), true, false, onDamage));
+        }
+        Matcher plain = PLAIN_NAME.matcher(name);
+        return plain.matches()
                 ? Optional.of(
-                        new Segment(disk, folder, Long.parseLong(parts.group(2)), parts.group(1) != null, onDamage))
+                        new Segment(folder, Long.parseLong(plain.group(2)), false, plain.group(1) != null, onDamage))
                 : Optional.empty();
+    }
+
+    static String pathInSectors(String folder, long number) {
+        return String.format(Locale.ROOT, "%s/log_%012d.v2", folder, number);
     }
 
     String path() {
         return path(inProgress);
     }
 
+    /** Nothing more will be written to it. */
     void finish() throws IOException {
-        if (inProgress) {
+        if (inProgress && !isInSectors) {
             disk.rename(path(true), path(false));
-            inProgress = false;
         }
+        inProgress = false;
+    }
+
+    boolean isReusable() {
+        return isInSectors && !hasBadSector;
     }
 
     /** From now on nothing needs it, and its file may go. */
@@ -76,17 +106,41 @@ final class Segment {
         dropped = true;
     }
 
-    byte[] readAll() throws IOException {
-        return read(0, Integer.MAX_VALUE);
+    /** Of a segment that nobody writes. */
+    Content readAll() throws IOException {
+        // Until the read has succeeded.
+        hasBadSector = true;
+        byte[] file = read(0, Integer.MAX_VALUE);
+        if (!isInSectors) {
+            return new Content(file, SegmentScan.of(file), false);
+        }
+        Sectors.Scan sectors = Sectors.scan(file, number);
+        hasBadSector = !sectors.isReusable();
+        byte[] records = Arrays.copyOf(Sectors.strip(file, number, 0), sectors.recordBytes());
+        SegmentScan scan = SegmentScan.of(records);
+        return new Content(
+                records,
+                sectors.isDamaged() ? new SegmentScan(scan.starts(), SegmentScan.Tail.DAMAGED) : scan,
+                !sectors.isUsed());
     }
 
     /** Fails unless all that was synced is still sound. Gives how many bytes it read. */
     int verify() throws IOException {
+        boolean mayChange = inProgress;
         int expected = syncedRecords;
         try {
-            byte[] file = readAll();
-            if (SegmentScan.of(file).starts().size() < expected) {
+            byte[] file = read(0, Integer.MAX_VALUE);
+            byte[] records = isInSectors ? Sectors.strip(file, number, 0) : file;
+            List<Integer> starts = SegmentScan.of(records).starts();
+            if (starts.size() < expected) {
                 throw damaged("a record fails its checksum");
+            }
+            if (isInSectors && expected > 0) {
+                long synced = RecordFormat.end(records, starts.get(expected - 1));
+                long settled = mayChange ? synced - synced % Sectors.RECORD_BYTES : synced;
+                if (Sectors.scan(file, number).recordBytes() < settled) {
+                    throw damaged("a sector fails its checksum");
+                }
             }
             return file.length;
         } catch (IOException e) {
@@ -123,13 +177,23 @@ final class Segment {
     private Window windowOn(int start, int recordBytes) throws IOException {
         Window window = ahead;
         if (window == null || !window.holdsSound(start)) {
-            window = new Window(start, read(start, Math.max(recordBytes, READ_AHEAD_BYTES)));
+            window = readWindow(start, Math.max(recordBytes, READ_AHEAD_BYTES));
             if (!window.holdsSound(start)) {
                 throw damaged("the record at byte " + start + " fails its checksum");
             }
         }
         ahead = window.holds(start + recordBytes) ? window : null;
         return window;
+    }
+
+    private Window readWindow(int start, int maxLength) throws IOException {
+        if (!isInSectors) {
+            return new Window(start, read(start, maxLength));
+        }
+        int place = start / Sectors.RECORD_BYTES;
+        byte[] sectors = read(
+                (long) place * Disk.SECTOR_BYTES, (int) Sectors.fileBytes(start % Sectors.RECORD_BYTES + maxLength));
+        return new Window(place * Sectors.RECORD_BYTES, Sectors.strip(sectors, number, place));
     }
 
     private byte[] read(long offset, int maxLength) throws IOException {
@@ -146,6 +210,6 @@ final class Segment {
     }
 
     private String path(boolean unfinished) {
-        return folder + (unfinished ? "/log_inprogress_" : "/log_") + number;
+        return isInSectors ? pathInSectors(folder, number) : folder + (unfinished ? "/log_inprogress_" : "/log_") + number;
     }
 }

@@ -28,7 +28,7 @@ public interface Disk {
     }
 
     /**
-     * A new file that is written from start to end, by one thread at a time. Until it is closed, zeros may follow what was
+     * A file that is written from start to end, by one thread at a time. Zeros, or what it held before, may follow what was
      * written. A power cut keeps or loses each sector that was not synced.
      */
     interface Appender extends Closeable {
@@ -36,6 +36,12 @@ public interface Disk {
 
         /** Makes all that was written durable, and the file's name too. */
         void sync() throws IOException;
+    }
+
+    /** An appender whose last sector can be written again. */
+    interface SectorAppender extends Appender {
+        /** Just after a sync that ended with a whole sector: the next write replaces that sector. */
+        void rewindSector();
     }
 
     /** A file that is changed in place. A write outlives the process at once, and a power cut once it is synced. */
@@ -67,7 +73,10 @@ public interface Disk {
     void truncate(String path) throws IOException;
 
     /** Creates a file in a folder that exists. */
-    Appender append(String path) throws IOException;
+    SectorAppender append(String path) throws IOException;
+
+    /** Writes over a file whose name is durable. It gets no shorter. */
+    SectorAppender recycle(String path) throws IOException;
 
     /** Opens a file that exists. */
     Overwriter overwrite(String path) throws IOException;

@@ -129,8 +129,13 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public Appender append(String path) throws IOException {
-        return new DirectAppender(resolve(path));
+    public SectorAppender append(String path) throws IOException {
+        return new DirectAppender(resolve(path), false);
+    }
+
+    @Override
+    public SectorAppender recycle(String path) throws IOException {
+        return new DirectAppender(resolve(path), true);
     }
 
     @Override
@@ -331,17 +336,18 @@ public final class LocalDisk implements Disk {
         return path.resolveSibling("");
     }
 
-    private final class DirectAppender implements Appender {
+    private final class DirectAppender implements SectorAppender {
         private final Path path;
         private final ByteBuffer buffer = takeBuffer();
         private final DirectFile file;
         private boolean named;
         private boolean closed;
 
-        DirectAppender(Path path) throws IOException {
+        DirectAppender(Path path, boolean exists) throws IOException {
             this.path = path;
+            named = exists;
             try {
-                file = new DirectFile(path, buffer);
+                file = exists ? DirectFile.overwrite(path, buffer) : DirectFile.create(path, buffer);
             } catch (IOException e) {
                 idleBuffers.add(buffer);
                 throw e;
@@ -351,6 +357,11 @@ public final class LocalDisk implements Disk {
         @Override
         public void write(byte[] bytes) throws IOException {
             file.write(bytes);
+        }
+
+        @Override
+        public void rewindSector() {
+            file.rewind(SECTOR_BYTES);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.group;
 
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
@@ -62,7 +63,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.MarkStore, Sta
                 Machine.class.getClassLoader(),
                 new Class<?>[] {Machine.class},
                 (_, method, _) -> method.getName().equals("loop") ? loop : random);
-        PhysicalLog log = new PhysicalLog(recovered, true, 1, stalling, this, 1 << 16);
+        PhysicalLog log = new PhysicalLog(recovered, true, 1, stalling, this, new LogLayout(1 << 16, () -> true));
         raft = new RaftMember(
                 ShardId.click(0),
                 log,

@@ -112,7 +112,7 @@ class DiskFaultTest {
             Arrays.fill(torn, 0, 700, (byte) 0x91);
             torn[1] = 0x10;
             for (Node node : cluster.nodes) {
-                Files.write(node.logFiles("log_inprogress").getFirst(), torn, StandardOpenOption.APPEND);
+                Files.write(node.segments().getLast(), torn, StandardOpenOption.APPEND);
             }
             cluster.nodes.forEach(Node::start);
             cluster.assertNothingLost();
@@ -259,7 +259,7 @@ class DiskFaultTest {
             node.settings.put("log.keep", "1k");
             node.start();
             cluster.add(25, 1 << 20);
-            await().ignoreExceptions().until(() -> node.logFiles("log_").size() <= 2);
+            await().ignoreExceptions().until(() -> node.segments().size() <= 2);
             node.stop();
             byte[] sound = Files.readAllBytes(node.shardFile("checkpoint"));
             flipBit(node.shardFile("checkpoint"), 20);
@@ -298,7 +298,7 @@ class DiskFaultTest {
             Node node = cluster.node(1);
             long nextIndex = node.report().orElseThrow().appliedIndex() + 1;
             node.stop();
-            Path open = node.logFiles("log_inprogress").getFirst();
+            Path open = node.segments().getLast();
             Files.writeString(open.resolveSibling("log_inprogress_" + nextIndex), "RaftLog1");
             node.start();
             cluster.assertNothingLost();
@@ -331,7 +331,7 @@ class DiskFaultTest {
     }
 
     private void inflict(Loss loss, Node node) throws IOException {
-        Path log = node.logFiles("log_inprogress").getFirst();
+        Path log = node.segments().getLast();
         switch (loss) {
             case EMPTY_DISK -> TestCluster.deleteFolder(node.data());
             case EMPTY_DISK_AND_MARKS -> TestCluster.deleteFolder(node.home);

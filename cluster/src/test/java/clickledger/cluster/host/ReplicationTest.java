@@ -95,8 +95,8 @@ class ReplicationTest {
             late.stop();
             cluster.add(25, 1 << 20);
             await().ignoreExceptions()
-                    .until(() -> cluster.node(1).logFiles("log_").size() <= 2
-                            && cluster.node(2).logFiles("log_").size() <= 2);
+                    .until(() -> cluster.node(1).segments().size() <= 2
+                            && cluster.node(2).segments().size() <= 2);
             late.start();
             cluster.assertNothingLost();
             assertThat(late.identity()).isEqualTo(identity);

@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.log.TestLog;
+import clickledger.cluster.log.LogFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -348,6 +350,13 @@ final class TestCluster implements AutoCloseable {
 
         Path shardFile(String name) {
             return data().resolve(SHARD.toString()).resolve(name);
+        }
+
+        /** Those that hold records, the oldest first. */
+        List<Path> segments() throws IOException {
+            return TestLog.segmentsInUse(new LogFolder(new LocalDisk(shardFile("")), "log")).stream()
+                    .map(shardFile("log")::resolve)
+                    .toList();
         }
 
         List<Path> logFiles(String prefix) throws IOException {

@@ -34,19 +34,22 @@ class LogCrashTest {
     @ParameterizedTest
     @EnumSource
     void whateverWasAcknowledgedOutlivesACrashAtAnyStep(Crash crash) throws IOException {
+        for (int plainRuns : List.of(Integer.MAX_VALUE, 1, 0)) {
         int crashes = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            for (int step = 1; new Life(seed, step).crashesAndRecovers(crash); step++) {
+            for (int step = 1; new Life(seed, step, plainRuns).crashesAndRecovers(crash); step++) {
                 crashes++;
             }
         }
         assertThat(crashes).isGreaterThan(40 * SEEDS);
+        }
     }
 
     private static final class Life {
         private final Random script;
         private final SimulatedDisk disk;
         private final String name;
+private final LogLayout layout;
 
         /** What the log holds after each record that it may have. */
         private final List<Stored> states = new ArrayList<>(List.of(Stored.startingAt(TestLog.FOUNDING)));
@@ -58,10 +61,11 @@ class LogCrashTest {
         private long runs;
         private TestLog log;
 
-        Life(int seed, int step) {
+        Life(int seed, int step, int plainRuns) {
+layout = new LogLayout(SEGMENT_BYTES, () -> runs > plainRuns);
             script = new Random(seed);
             disk = new SimulatedDisk(new SplittableRandom(1000L * seed + step));
-            name = "seed " + seed + ", step " + step;
+            name = "seed " + seed + ", step " + step + ", " + plainRuns + " runs with plain files";
             stepsLeft = step;
         }
 
@@ -103,7 +107,7 @@ class LogCrashTest {
             Mark mark = log == null ? Mark.NONE : log.mark;
             TestLog next;
             try {
-                next = new TestLog(disk, Base.EMPTY, ++runs, SEGMENT_BYTES);
+                next = new TestLog(disk, Base.EMPTY, ++runs, layout);
             } catch (IOException e) {
                 if (disk.freeBytes() > 0) {
                     throw new AssertionError(name, e);

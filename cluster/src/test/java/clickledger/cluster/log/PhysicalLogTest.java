@@ -35,7 +35,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PhysicalLogTest {
     private static final int SEGMENT_BYTES = 2500;
@@ -88,11 +88,12 @@ class PhysicalLogTest {
 
     /** With full-size segments, and with reads of released entries between the writes. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void holdsWhatAListWouldThroughTruncationsTrimsAndRestarts(long seed, @TempDir Path root) throws IOException {
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void holdsWhatAListWouldThroughTruncationsTrimsAndRestarts(long seed, boolean recycles, @TempDir Path root) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         Disk real = new LocalDisk(root);
-        TestLog log = new TestLog(real, Base.EMPTY, ++runs, LogFolder.SEGMENT_BYTES);
+        LogLayout layout = new LogLayout(LogFolder.SEGMENT_BYTES, () -> recycles);
+TestLog log = new TestLog(real, Base.EMPTY, ++runs, layout);
         List<String> model = new ArrayList<>();
         List<Entry> held = new ArrayList<>();
         long term = 1;
@@ -118,7 +119,7 @@ class PhysicalLogTest {
                     if (action == 4) {
                         log.close();
                         assertThat(log.failure).isNull();
-                        log = new TestLog(real, Base.EMPTY, ++runs, LogFolder.SEGMENT_BYTES);
+                        log = new TestLog(real, Base.EMPTY, ++runs, layout);
                         held = new ArrayList<>(log.stored.entries());
                     }
                     assertThat(held.stream().map(TestLog::describe)).isEqualTo(model.subList(first, model.size()));

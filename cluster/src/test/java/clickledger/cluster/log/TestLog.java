@@ -1,5 +1,6 @@
 package clickledger.cluster.log;
 
+import java.util.ArrayList;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.raft.Base;
@@ -13,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** One run of a log, with no other node. */
-final class TestLog implements PhysicalLog.MarkStore {
+public final class TestLog implements PhysicalLog.MarkStore {
     static final MemberId SELF = new MemberId(1, 0x11);
     static final MemberId OTHER = new MemberId(2, 0x22);
     static final Base FOUNDING = Base.founding(List.of(SELF, OTHER));
@@ -27,15 +28,30 @@ final class TestLog implements PhysicalLog.MarkStore {
     Throwable failure;
 
     TestLog(Disk disk, Base checkpoint, long run, int segmentBytes) throws IOException {
+        this(disk, checkpoint, run, new LogLayout(segmentBytes, () -> false));
+    }
+
+    TestLog(Disk disk, Base checkpoint, long run, LogLayout layout) throws IOException {
         LogFolder folder = new LogFolder(disk, "log");
         if (!folder.exists()) {
             folder.create(SELF, FOUNDING);
         }
         RecoveredLog recovered = folder.recover(checkpoint);
         recovered.sync();
-        log = new PhysicalLog(recovered, true, run, loop, this, segmentBytes);
+        log = new PhysicalLog(recovered, true, run, loop, this, layout);
         stored = log.takeStored();
         log.start(count -> synced = count, cause -> failure = cause);
+    }
+
+    /** The names of the files that are no spares, the oldest first. */
+    public static List<String> segmentsInUse(LogFolder folder) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (Segment segment : folder.segments(_ -> {})) {
+            if (!segment.readAll().isUnused()) {
+                names.add(segment.path().substring(folder.path().length() + 1));
+            }
+        }
+        return names;
     }
 
     static Entry command(long term, int sizeBytes) {

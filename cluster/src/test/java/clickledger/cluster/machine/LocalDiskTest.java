@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +47,38 @@ class LocalDiskTest {
             assertThat(DiskTrace.of(root, append)).containsExactly("write a/log", "sync a/log", "sync a");
             assertThat(DiskTrace.of(root, append)).containsExactly("write a/log", "sync a/log");
         }
+    }
+
+    @Test
+    void aRecycledFileSyncsNoFolderKeepsItsLengthAndHasItsLastSectorReplaced() throws IOException {
+        byte[] expected = new byte[20 * Disk.SECTOR_BYTES];
+        disk.replace("a/log", expected);
+        try (Disk.SectorAppender log = disk.recycle("a/log")) {
+            new Random(1).nextBytes(expected);
+            Arrays.fill(expected, 17 * Disk.SECTOR_BYTES, expected.length, (byte) 0);
+            List<String> steps = DiskTrace.of(root, () -> {
+                for (int at = 0; at < 17 * Disk.SECTOR_BYTES; at += Disk.SECTOR_BYTES) {
+                    log.write(new byte[Disk.SECTOR_BYTES]);
+                    log.sync();
+                    log.rewindSector();
+                    log.write(Arrays.copyOfRange(expected, at, at + Disk.SECTOR_BYTES));
+                }
+                log.sync();
+            });
+
+            assertThat(steps).hasSize(2 * 18).containsOnly("write a/log", "sync a/log");
+        }
+        assertThat(disk.readUncached("a/log", 0, Integer.MAX_VALUE)).isEqualTo(expected);
+    }
+
+    @Test
+    void closingAfterARewindCutsOffNothingThatWasSynced() throws IOException {
+        try (Disk.SectorAppender log = disk.append("a/log")) {
+            log.write(new byte[Disk.SECTOR_BYTES]);
+            log.sync();
+            log.rewindSector();
+        }
+        assertThat(disk.sizeBytes("a/log")).isEqualTo(Disk.SECTOR_BYTES);
     }
 
     @Test

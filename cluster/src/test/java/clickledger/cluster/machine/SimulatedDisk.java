@@ -150,6 +150,15 @@ public final class SimulatedDisk implements Disk {
         file.flipBit(random.nextInt(used), random.nextInt(Byte.SIZE));
     }
 
+    /**
+     * One synced sector of a file that is appended to gets back what it held before, as if the disk had never written it.
+     *
+     * @return whether the file itself can show that: a later sync has written behind that sector
+     */
+    public boolean loseWrite(String path) {
+        return files.get(path).loseWrite(random);
+    }
+
     /** Whether a full or faltering disk threw this very exception. */
     public static boolean isRefusal(Throwable thrown) {
         return thrown instanceof IOException
@@ -242,7 +251,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public Appender append(String path) throws IOException {
+    public SectorAppender append(String path) throws IOException {
         if (exists(path)) {
             throw new FileAlreadyExistsException(path);
         }
@@ -250,11 +259,31 @@ public final class SimulatedDisk implements Disk {
         SimulatedFile file = new SimulatedFile(new byte[0]);
         file.named = false;
         change("creates " + path, () -> files.put(path, file));
-        return new Appender() {
+        return appender(path, file);
+    }
+
+    @Override
+    public SectorAppender recycle(String path) throws IOException {
+        mayFail();
+        SimulatedFile file = existing(path);
+        file.recycle();
+        return appender(path, file);
+    }
+
+    private SectorAppender appender(String path, SimulatedFile file) {
+        return new SectorAppender() {
+            private int position;
+
             @Override
             public void write(byte[] bytes) throws IOException {
                 requireRoom();
-                file.write(file.size, bytes);
+                file.write(position, bytes);
+                position += bytes.length;
+            }
+
+            @Override
+            public void rewindSector() {
+                position -= SECTOR_BYTES;
             }
 
             @Override

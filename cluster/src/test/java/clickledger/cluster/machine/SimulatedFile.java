@@ -36,6 +36,16 @@ final class SimulatedFile {
     /** What is durable from there on. */
     private byte[] syncedTail = {};
 
+    /** What it held when it was last recycled. */
+    private byte[] old = {};
+
+    private int writtenTo;
+
+    /** What the last sync that found writes made durable. */
+    private int lastSyncFrom;
+
+    private int lastSyncTo;
+
     /** Whether another file has the same array. */
     private boolean shared;
 
@@ -72,12 +82,39 @@ final class SimulatedFile {
         }
         resize(Math.max(size, offset + content.length));
         System.arraycopy(content, 0, bytes, offset, content.length);
+        writtenTo = offset + content.length;
     }
 
     void sync() {
         named = true;
+        if (unsyncedFrom < writtenTo) {
+            lastSyncFrom = unsyncedFrom;
+            lastSyncTo = writtenTo;
+        }
         unsyncedFrom = size;
         syncedTail = new byte[0];
+    }
+
+    void recycle() {
+        old = read(0, size);
+        flipped = false;
+        writtenTo = 0;
+        lastSyncFrom = 0;
+        lastSyncTo = 0;
+    }
+
+    /** See {@link SimulatedDisk#loseWrite}. */
+    boolean loseWrite(RandomGenerator random) {
+        if (lastSyncTo == 0) {
+            return true;
+        }
+        resize(size);
+        flipped = true;
+        int from = random.nextInt(lastSyncTo) / SECTOR_BYTES * SECTOR_BYTES;
+        for (int at = from; at < Math.min(size, from + SECTOR_BYTES); at++) {
+            bytes[at] = at < old.length ? old[at] : 0;
+        }
+        return from + SECTOR_BYTES <= lastSyncFrom;
     }
 
     void flipBit(int offset, int bit) {
@@ -88,6 +125,7 @@ final class SimulatedFile {
 
     /** Keeps all, some or none of the sectors that were not synced, and any length from the synced one on. */
     void cutPower(RandomGenerator random) {
+        writtenTo = lastSyncTo;
         int syncedSize = unsyncedFrom + syncedTail.length;
         if (unsyncedFrom < size) {
             resize(size);

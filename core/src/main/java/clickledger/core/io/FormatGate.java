@@ -8,6 +8,8 @@ public enum FormatGate {
     // Consensus
     /** A member in doubt asks for a testimony in one request. Otherwise it pieces one together from older ones. */
     TESTIMONY(3),
+    /** A log's files have a trailer in each sector, and are written over once they are trimmed. */
+    RECYCLED_LOGS(3),
 
     // A replica's life
     /** The requests about rows that are set aside. */

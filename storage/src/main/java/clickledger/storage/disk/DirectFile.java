@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * A new file that is appended to with direct I/O, at a fifth of the CPU that the page cache takes. A sync pads the last
+ * A file that is appended to with direct I/O, at a fifth of the CPU that the page cache takes. A sync pads the last
  * block with zeros, and the next writes that block again. Readers must go round the cache too, or it could keep the zeros.
  */
 public final class DirectFile extends OutputStream {
@@ -30,6 +30,7 @@ public final class DirectFile extends OutputStream {
     private final FileChannel channel;
     private final ByteBuffer buffer;
     private final int blockBytes;
+    private final long oldBytes;
 
     /** Where in the file the buffer begins. */
     private long bufferOffset;
@@ -37,11 +38,22 @@ public final class DirectFile extends OutputStream {
     private long syncedBytes;
     private long paddedBytes;
 
-    /** @param buffer from {@link #newBuffer}, and this file's alone until it is closed */
-    public DirectFile(Path path, ByteBuffer buffer) throws IOException {
+    private DirectFile(Path path, ByteBuffer buffer, OpenOption... options) throws IOException {
         blockBytes = blockBytes(path.resolveSibling(""));
-        channel = FileChannel.open(path, CREATE_NEW, WRITE, DIRECT);
+        oldBytes = path.toFile().length();
+        paddedBytes = oldBytes;
+        channel = FileChannel.open(path, options);
         this.buffer = buffer.clear();
+    }
+
+    /** @param buffer from {@link #newBuffer}, and this file's alone until it is closed */
+    public static DirectFile create(Path path, ByteBuffer buffer) throws IOException {
+        return new DirectFile(path, buffer, CREATE_NEW, WRITE, DIRECT);
+    }
+
+    /** The same for a file that exists, from its start. It keeps its blocks. */
+    public static DirectFile overwrite(Path path, ByteBuffer buffer) throws IOException {
+        return new DirectFile(path, buffer, WRITE, DIRECT);
     }
 
     public static ByteBuffer newBuffer(Arena arena) {
@@ -96,7 +108,8 @@ public final class DirectFile extends OutputStream {
     public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
             if (!buffer.hasRemaining()) {
-                drain(blockBytes);
+                flush(blockBytes);
+                forget(buffer.position());
             }
             int count = Math.min(length - done, buffer.remaining());
             buffer.put(bytes, offset + done, count);
@@ -106,14 +119,20 @@ public final class DirectFile extends OutputStream {
 
     public void sync() throws IOException {
         boolean small = sizeBytes() - syncedBytes < SMALL_SYNC_BYTES;
-        drain(small && sizeBytes() > paddedBytes ? PIECE_BYTES : blockBytes);
+        flush(small && sizeBytes() > paddedBytes ? PIECE_BYTES : blockBytes);
+        forget(Math.max(0, buffer.position() - 1) / blockBytes * blockBytes);
         channel.force(false);
         syncedBytes = sizeBytes();
     }
 
+    /** Steps back within the last block that was synced. */
+    public void rewind(int bytes) {
+        buffer.position(buffer.position() - bytes);
+    }
+
     /** Makes the file durable at its true length. Nothing may be written afterwards. */
     void finish() throws IOException {
-        drain(blockBytes);
+        flush(blockBytes);
         channel.truncate(sizeBytes());
         channel.force(false);
     }
@@ -122,12 +141,12 @@ public final class DirectFile extends OutputStream {
     @Override
     public void close() throws IOException {
         try (channel) {
-            channel.truncate(sizeBytes());
+            channel.truncate(Math.max(oldBytes, Math.max(syncedBytes, sizeBytes())));
         }
     }
 
-    /** Writes the buffer, padded to a multiple of {@code unitBytes}, and keeps its unfinished block. */
-    private void drain(int unitBytes) throws IOException {
+    /** Writes the buffer, padded to a multiple of {@code unitBytes}. */
+    private void flush(int unitBytes) throws IOException {
         int filled = buffer.position();
         int padded = wholeBlocks(filled, unitBytes);
         MemorySegment.ofBuffer(buffer).asSlice(0, padded - filled).fill((byte) 0);
@@ -136,9 +155,12 @@ public final class DirectFile extends OutputStream {
             channel.write(blocks, bufferOffset + blocks.position());
         }
         paddedBytes = Math.max(paddedBytes, bufferOffset + padded);
-        int finished = filled - filled % blockBytes;
-        buffer.limit(filled).position(finished).compact();
-        bufferOffset += finished;
+    }
+
+    /** Drops the first blocks of the buffer. */
+    private void forget(int bytes) {
+        buffer.flip().position(bytes).compact();
+        bufferOffset += bytes;
     }
 
     /** By name, because javac warns of any mention of that class, and no annotation silences it. */

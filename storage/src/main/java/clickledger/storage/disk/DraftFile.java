@@ -83,7 +83,7 @@ interface DraftFile extends Closeable {
 
         Uncached(Path path) throws IOException {
             try {
-                file = new DirectFile(path, DirectFile.newBuffer(arena));
+                file = DirectFile.create(path, DirectFile.newBuffer(arena));
             } catch (IOException e) {
                 arena.close();
                 throw e;
