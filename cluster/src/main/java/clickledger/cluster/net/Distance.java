@@ -12,10 +12,19 @@ final class Distance {
 
     private static final int SAMPLES = 8;
 
+    private final long timeoutMs;
     private final Map<Integer, ArrayDeque<Long>> roundTripsMs = new HashMap<>();
     private volatile long allowanceMs;
 
+    /** @param timeoutMs after which a call fails. An answer can seem later only if this process was paused. */
+    Distance(long timeoutMs) {
+        this.timeoutMs = timeoutMs;
+    }
+
     synchronized void answered(int node, long roundTripMs) {
+        if (roundTripMs > timeoutMs) {
+            return;
+        }
         ArrayDeque<Long> last = roundTripsMs.computeIfAbsent(node, _ -> new ArrayDeque<>());
         last.add(roundTripMs);
         if (last.size() > SAMPLES) {

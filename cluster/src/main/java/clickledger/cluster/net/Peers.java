@@ -43,7 +43,7 @@ public final class Peers {
     private final NodeClock clock;
     private final Rounds rounds;
     private final DistantLeaders distantLeaders = new DistantLeaders();
-    private final Distance distance = new Distance();
+    private final Distance distance = new Distance(TIMEOUT_MS);
     private final AvoidedNodes avoided = new AvoidedNodes();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
