@@ -1,15 +1,15 @@
 package clickledger.cluster.identity;
 
-import clickledger.core.io.FormatGate;
-import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -224,8 +224,8 @@ public final class DiskIdentity {
             if (closed != null) {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + label.node() + " is stopping");
             }
-            return step.apply(replicas.computeIfAbsent(
-                    shard, _ -> new ReplicaLogs(stored(shard), machine, vouching, layout)));
+            return step.apply(
+                    replicas.computeIfAbsent(shard, _ -> new ReplicaLogs(stored(shard), machine, vouching, layout)));
         });
     }
 

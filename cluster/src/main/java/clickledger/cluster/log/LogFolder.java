@@ -45,7 +45,8 @@ public record LogFolder(Disk disk, String path) {
         LogRecord.Start origin = new LogRecord.Start(self, 0, before, ballot, base, base.index() + 1);
         create(origin);
         LogLayout plain = new LogLayout(SEGMENT_BYTES, () -> false);
-        try (LogWriter writer = new LogWriter(this, new LogState(origin), new SpareFiles(this, 0), mark.run(), plain, _ -> {})) {
+        try (LogWriter writer =
+                new LogWriter(this, new LogState(origin), new SpareFiles(this, 0), mark.run(), plain, _ -> {})) {
             for (long index = base.index() + 1; index <= base.index() + entryCount; index++) {
                 writer.write(new Write.Entries(index, List.of(entries.next())));
             }
@@ -80,7 +81,10 @@ public record LogFolder(Disk disk, String path) {
             hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
             for (int start : scan.starts()) {
                 LogRecord record = RecordFormat.decode(
-                        content.records(), start, size -> new LogPayload(segment.place(start, size), size), segment.path());
+                        content.records(),
+                        start,
+                        size -> new LogPayload(segment.place(start, size), size),
+                        segment.path());
                 if (record instanceof LogRecord.Truncation(long firstIndex)) {
                     commands.tailMap(firstIndex).clear();
                 } else if (record instanceof LogRecord.Reset) {

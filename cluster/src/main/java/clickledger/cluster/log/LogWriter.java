@@ -1,6 +1,5 @@
 package clickledger.cluster.log;
 
-import java.util.OptionalLong;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
@@ -10,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +31,17 @@ final class LogWriter implements Closeable {
 
     private record Placed(LogPayload payload, LogPayload.Place place) {}
 
-    LogWriter(LogFolder folder, LogState state, SpareFiles spares, long run, LogLayout layout, Consumer<UnreadableException> onDamage) {
+    LogWriter(
+            LogFolder folder,
+            LogState state,
+            SpareFiles spares,
+            long run,
+            LogLayout layout,
+            Consumer<UnreadableException> onDamage) {
         this.folder = folder;
         this.state = state;
         this.spares = spares;
-this.run = run;
+        this.run = run;
         this.layout = layout;
         this.onDamage = onDamage;
     }

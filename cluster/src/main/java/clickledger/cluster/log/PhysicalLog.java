@@ -1,6 +1,5 @@
 package clickledger.cluster.log;
 
-import java.util.Arrays;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.replica.Done;
@@ -14,6 +13,7 @@ import clickledger.raft.Voters;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -59,8 +59,8 @@ public final class PhysicalLog implements RaftLog {
     }
 
     private interface Chore {
- void run() throws IOException;
-}
+        void run() throws IOException;
+    }
 
     private sealed interface Change {}
 
@@ -115,7 +115,7 @@ public final class PhysicalLog implements RaftLog {
         state = recovered.state;
         self = state.self;
         spares = recovered.spares;
-writer = new LogWriter(folder, state, spares, run, layout, recovered.laterDamage::complete);
+        writer = new LogWriter(folder, state, spares, run, layout, recovered.laterDamage::complete);
         this.proven = proven;
         stored = recovered.stored();
         segments = List.copyOf(state.segments);
@@ -333,7 +333,8 @@ writer = new LogWriter(folder, state, spares, run, layout, recovered.laterDamage
             for (int i = 0; i < batch.changes(); i++) {
                 unsyncedSinceMs.remove();
             }
-            batch.obsolete().forEach(segment -> tidy(() -> spares.recycle(segment).ifPresent(this::expireLater)));
+            batch.obsolete()
+                    .forEach(segment -> tidy(() -> spares.recycle(segment).ifPresent(this::expireLater)));
         }
         if (closed != null) {
             closeFiles(closed);

@@ -50,7 +50,11 @@ public final class RecoveredLog {
         List<Segment> segments = folder.segments(laterDamage::complete);
         spares = new SpareFiles(folder, segments.isEmpty() ? 0 : segments.getLast().number);
         List<Segment> skipped = new ArrayList<>();
-        long lastPlain = segments.stream().filter(segment -> !segment.isInSectors).mapToLong(segment -> segment.number).max().orElse(0);
+        long lastPlain = segments.stream()
+                .filter(segment -> !segment.isInSectors)
+                .mapToLong(segment -> segment.number)
+                .max()
+                .orElse(0);
         for (Segment segment : segments) {
             boolean mayBeUnbegun = segment.isInSectors || segment.number == lastPlain;
             try {
@@ -120,7 +124,8 @@ public final class RecoveredLog {
     }
 
     /** @param skipped the unreadable segments just before this one */
-    private @Nullable LogState replay(Segment segment, boolean mayBeUnbegun, @Nullable LogState before, List<Segment> skipped)
+    private @Nullable LogState replay(
+            Segment segment, boolean mayBeUnbegun, @Nullable LogState before, List<Segment> skipped)
             throws IOException {
         Segment.Content content = segment.readAll();
         byte[] file = content.records();

@@ -1,12 +1,12 @@
 package clickledger.cluster.log;
 
-import java.util.List;
-import java.util.Locale;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -210,6 +210,8 @@ final class Segment {
     }
 
     private String path(boolean unfinished) {
-        return isInSectors ? pathInSectors(folder, number) : folder + (unfinished ? "/log_inprogress_" : "/log_") + number;
+        return isInSectors
+                ? pathInSectors(folder, number)
+                : folder + (unfinished ? "/log_inprogress_" : "/log_") + number;
     }
 }

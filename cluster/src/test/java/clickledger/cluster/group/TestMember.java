@@ -1,7 +1,7 @@
 package clickledger.cluster.group;
 
-import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.PhysicalLog;

@@ -1,7 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.log.TestLog;
-import clickledger.cluster.log.LogFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -11,6 +9,8 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.FoundingState;
+import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.TestLog;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;

@@ -35,13 +35,13 @@ class LogCrashTest {
     @EnumSource
     void whateverWasAcknowledgedOutlivesACrashAtAnyStep(Crash crash) throws IOException {
         for (int plainRuns : List.of(Integer.MAX_VALUE, 1, 0)) {
-        int crashes = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
-            for (int step = 1; new Life(seed, step, plainRuns).crashesAndRecovers(crash); step++) {
-                crashes++;
+            int crashes = 0;
+            for (int seed = 0; seed < SEEDS; seed++) {
+                for (int step = 1; new Life(seed, step, plainRuns).crashesAndRecovers(crash); step++) {
+                    crashes++;
+                }
             }
-        }
-        assertThat(crashes).isGreaterThan(40 * SEEDS);
+            assertThat(crashes).isGreaterThan(40 * SEEDS);
         }
     }
 
@@ -49,7 +49,7 @@ class LogCrashTest {
         private final Random script;
         private final SimulatedDisk disk;
         private final String name;
-private final LogLayout layout;
+        private final LogLayout layout;
 
         /** What the log holds after each record that it may have. */
         private final List<Stored> states = new ArrayList<>(List.of(Stored.startingAt(TestLog.FOUNDING)));
@@ -62,7 +62,7 @@ private final LogLayout layout;
         private TestLog log;
 
         Life(int seed, int step, int plainRuns) {
-layout = new LogLayout(SEGMENT_BYTES, () -> runs > plainRuns);
+            layout = new LogLayout(SEGMENT_BYTES, () -> runs > plainRuns);
             script = new Random(seed);
             disk = new SimulatedDisk(new SplittableRandom(1000L * seed + step));
             name = "seed " + seed + ", step " + step + ", " + plainRuns + " runs with plain files";

@@ -89,11 +89,12 @@ class PhysicalLogTest {
     /** With full-size segments, and with reads of released entries between the writes. */
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
-    void holdsWhatAListWouldThroughTruncationsTrimsAndRestarts(long seed, boolean recycles, @TempDir Path root) throws IOException {
+    void holdsWhatAListWouldThroughTruncationsTrimsAndRestarts(long seed, boolean recycles, @TempDir Path root)
+            throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         Disk real = new LocalDisk(root);
         LogLayout layout = new LogLayout(LogFolder.SEGMENT_BYTES, () -> recycles);
-TestLog log = new TestLog(real, Base.EMPTY, ++runs, layout);
+        TestLog log = new TestLog(real, Base.EMPTY, ++runs, layout);
         List<String> model = new ArrayList<>();
         List<Entry> held = new ArrayList<>();
         long term = 1;

@@ -1,6 +1,5 @@
 package clickledger.cluster.log;
 
-import java.util.OptionalLong;
 import static clickledger.cluster.machine.Disk.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -35,7 +35,8 @@ class RecycledRecoveryTest {
         }
 
         byte[] sector(int place) {
-            return Arrays.copyOfRange(Arrays.copyOf(file, LAYOUT.segmentBytes()), place * SECTOR_BYTES, (place + 1) * SECTOR_BYTES);
+            return Arrays.copyOfRange(
+                    Arrays.copyOf(file, LAYOUT.segmentBytes()), place * SECTOR_BYTES, (place + 1) * SECTOR_BYTES);
         }
     }
 
@@ -71,7 +72,8 @@ class RecycledRecoveryTest {
         for (int syncs = random.nextInt(1, 8); syncs > 0; ) {
             SimulatedDisk before = disk.copy();
             boolean trimmed = appendAndTrim();
-            String now = "log/" + TestLog.segmentsInUse(new LogFolder(disk, "log")).getLast();
+            String now =
+                    "log/" + TestLog.segmentsInUse(new LogFolder(disk, "log")).getLast();
             if (!now.equals(path)) {
                 path = now;
                 versions.clear();
@@ -84,7 +86,7 @@ class RecycledRecoveryTest {
             last = new Version(file, Sectors.scan(file, number).recordBytes(), entries.size(), log.mark);
             versions.add(last);
             // A file goes only after its trim is durable, so that sync can no longer be torn.
-syncs -= number > 4 && !trimmed ? 1 : 0;
+            syncs -= number > 4 && !trimmed ? 1 : 0;
         }
         assertThat(versions.getFirst().recordBytes()).as("the file was a spare").isZero();
     }
@@ -198,10 +200,10 @@ syncs -= number > 4 && !trimmed ? 1 : 0;
             written.add(TestLog.describe(entries.getLast()));
         }
         OptionalLong trimPoint = log.log.trimPoint(first - 1);
-trimPoint.ifPresent(index -> log.log.trim(new Base(index, 1, TestLog.FOUNDING.voters())));
+        trimPoint.ifPresent(index -> log.log.trim(new Base(index, 1, TestLog.FOUNDING.voters())));
         log.append(first, entries.subList(first, entries.size()).toArray(Entry[]::new));
         log.loop.runFor(5);
-return trimPoint.isPresent();
+        return trimPoint.isPresent();
     }
 
     private Entry randomEntry() {
@@ -226,7 +228,8 @@ return trimPoint.isPresent();
         cut.cutPower();
         cut.onStep(_ -> {});
 
-        assertThat(assertMakesNothingUp(new TestLog(cut, Base.EMPTY, 3, LAYOUT), history)).isGreaterThanOrEqualTo(kept);
+        assertThat(assertMakesNothingUp(new TestLog(cut, Base.EMPTY, 3, LAYOUT), history))
+                .isGreaterThanOrEqualTo(kept);
     }
 
     /** Gives how many entries it has had. */

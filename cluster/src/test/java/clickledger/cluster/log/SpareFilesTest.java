@@ -85,8 +85,12 @@ class SpareFilesTest {
         byte[] file = disk.peek("log/log_000000000001.v2");
 
         assertThat(IntStream.iterate(0, at -> at < file.length, at -> at + Disk.SECTOR_BYTES)
-                        .mapToObj(at -> HexFormat.of().formatHex(file, at + Sectors.RECORD_BYTES, at + Disk.SECTOR_BYTES)))
-                .containsExactly("00000001000001f0000000005dbeeeee","00000001000101f00000028c18f62b92","00000001000200be0000028c523867d1");
+                        .mapToObj(at ->
+                                HexFormat.of().formatHex(file, at + Sectors.RECORD_BYTES, at + Disk.SECTOR_BYTES)))
+                .containsExactly(
+                        "00000001000001f0000000005dbeeeee",
+                        "00000001000101f00000028c18f62b92",
+                        "00000001000200be0000028c523867d1");
     }
 
     /** Each entry takes a file. */

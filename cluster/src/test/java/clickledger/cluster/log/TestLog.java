@@ -1,6 +1,5 @@
 package clickledger.cluster.log;
 
-import java.util.ArrayList;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.raft.Base;
@@ -10,6 +9,7 @@ import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
