@@ -1,4 +1,7 @@
-"""Sums what disk_calls.c recorded: disk_calls.py CALLS ATTEMPTS_A_SECOND SECONDS, for the last seconds of the load."""
+"""Sums what disk_calls.c recorded: disk_calls.py CALLS ATTEMPTS_A_SECOND SECONDS [GC_LOG]..., for the last seconds of the load.
+
+The nodes write such logs with -Xlog:gc:file=gc-%p:timemillis.
+"""
 import bisect, collections, re, sys
 
 def kind(path):
@@ -17,7 +20,7 @@ calls = [(int(w[0]), int(w[1]), w[2], int(w[3]), w[4], kind(w[4])) for w in map(
 end = max(c[0] for c in calls if c[5] == "click log" and "write" in c[2] and 12288 < c[3] < 1 << 20) - 1e6
 calls = [c for c in calls if end - seconds * 1e6 < c[0] < end]
 written, syncs, longest = collections.Counter(), collections.Counter(), collections.Counter()
-began, batches = {}, []
+began, batches, by_log = {}, [], collections.defaultdict(list)
 for at, took, call, result, path, label in calls:
     written[label] += result if "write" in call else 0
     syncs[label] += "sync" in call
@@ -26,6 +29,7 @@ for at, took, call, result, path, label in calls:
         began.setdefault(path, at)
     if label == "click log" and "sync" in call:
         batches.append((began.pop(path, at), at + took))
+        by_log[path.split("/log/")[0]].append(batches[-1][0])
 print("bytes an attempt, syncs/s:", "; ".join(
     f"{k} {written[k] / rate / seconds:.0f}, {syncs[k] / seconds:.0f}" for k, _ in written.most_common()))
 batches.sort(key=lambda b: b[1] - b[0])
@@ -53,3 +57,13 @@ for at, took, call, _, _, label in calls:
 slow = batches[-len(batches) // 100:]
 shares = sorted(((overlap(s, slow), overlap(s, batches), k) for k, s in others.items()), reverse=True)
 print("beside slowest 1% (all):", "; ".join(f"{k} {a:.0%} ({b:.0%})" for a, b, k in shares[:6]))
+
+pauses = [(int(m[1]) * 1e3 - float(m[2]) * 1e3, int(m[1]) * 1e3)
+          for log in sys.argv[4:] for m in re.finditer(r"\[(\d+)ms\].*Pause.* ([\d.]+)ms", open(log).read())]
+gaps = [(a, b) for starts in by_log.values() for a, b in zip(starts, starts[1:]) if b - a > 25e3]
+causes = {"a pause": pauses, "a sync over 5 ms": [b for b in batches if b[1] - b[0] > 5e3],
+          "a roll": [(c[0] - 20e3, c[0] + 20e3) for c in calls if c[5] == "locators" and "open" in c[2] and c[4].endswith("draft")]}
+everywhere = [(end - i * 10e3 - 30e3, end - i * 10e3) for i in range(int(seconds * 100))]
+touch = lambda some, spans: sum(any(x < b and y > a for x, y in spans) for a, b in some) / max(1, len(some))
+print(f"{len(gaps)} gaps over 25 ms in click logs; beside (any 30 ms):", "; ".join(
+    f"{k} {touch(gaps, s):.0%} ({touch(everywhere, s):.0%})" for k, s in causes.items()))

@@ -46,7 +46,7 @@ public final class DirectFile extends OutputStream {
         this.buffer = buffer.clear();
     }
 
-    /** @param buffer from {@link #newBuffer}, and this file's alone until it is closed */
+    /** The buffer is from {@link #newBuffer}, and this file's alone until it is closed. */
     public static DirectFile create(Path path, ByteBuffer buffer) throws IOException {
         return new DirectFile(path, buffer, CREATE_NEW, WRITE, DIRECT);
     }
