@@ -61,7 +61,7 @@ final class Sectors {
         boolean used = false;
         boolean reusable = file.length % SECTOR_BYTES == 0;
         for (int at = 0; at + SECTOR_BYTES <= file.length; at += SECTOR_BYTES) {
-            Kind kind = kindOf(fields, at, generation);
+            Kind kind = kindOf(file, fields, at, generation);
             int usedBytes = kind == Kind.OWN ? fields.getShort(at + USED) : 0;
             if (kind == Kind.OWN) {
                 used = true;
@@ -98,11 +98,11 @@ final class Sectors {
         return records;
     }
 
-    private static Kind kindOf(ByteBuffer file, int at, long generation) {
-        if (file.getInt(at + CHECKSUM) != checksum(file.array(), at) || !isAt(at / SECTOR_BYTES, file, at)) {
-            return SegmentScan.isZeros(file.array(), at, at + SECTOR_BYTES) ? Kind.OLD : Kind.DAMAGED;
+    private static Kind kindOf(byte[] file, ByteBuffer fields, int at, long generation) {
+        if (fields.getInt(at + CHECKSUM) != checksum(file, at) || !isAt(at / SECTOR_BYTES, fields, at)) {
+            return SegmentScan.isZeros(file, at, at + SECTOR_BYTES) ? Kind.OLD : Kind.DAMAGED;
         }
-        return isOf(generation, file, at) ? Kind.OWN : Kind.OLD;
+        return isOf(generation, fields, at) ? Kind.OWN : Kind.OLD;
     }
 
     private static boolean isOf(long generation, ByteBuffer sectors, int at) {

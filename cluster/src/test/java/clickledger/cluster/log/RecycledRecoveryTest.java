@@ -216,7 +216,7 @@ class RecycledRecoveryTest {
 
     /** What two torn writes leave must not join up. */
     private void tearTheNextWrite(TestLog next, SimulatedDisk cut, int kept) throws IOException {
-        Entry entry = TestLog.command(1, 2000);
+        Entry entry = TestLog.command(1, random.nextInt(400, 1000));
         List<String> history = new ArrayList<>(written.subList(0, kept));
         history.add(TestLog.describe(entry));
         cut.onStep(step -> {
