@@ -48,6 +48,8 @@ declare namespace Api {
     leader: number | null;
     voters: number[];
     serving: number[];
+    computing: number[];
+    warming: number[];
     watermark: string | null;
   }
 

@@ -184,7 +184,9 @@ function replicas(status, name) {
     shard && [
       shard.voters.map((node) => {
         if (node === shard.leader) return badge(`${node} leads`, "good");
-        return shard.serving.includes(node) ? badge(String(node)) : badge(`${node} out`, "bad");
+        if (!shard.serving.includes(node)) return badge(`${node} out`, "bad");
+        if (shard.warming.includes(node)) return badge(`${node} warms`);
+        return badge(shard.computing.includes(node) ? String(node) : `${node} stores`);
       }),
       shard.leader === null && badge("no leader", "bad"),
     ]

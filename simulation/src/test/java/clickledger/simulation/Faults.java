@@ -233,7 +233,9 @@ final class Faults {
 
     private void changeLeader() {
         Group group = pick(List.copyOf(world.groups()));
-        group.passLeadTo(pick(group.members()));
+        if (!group.members().isEmpty()) {
+            group.passLeadTo(pick(group.members()));
+        }
     }
 
     private void cutAtRandom() {

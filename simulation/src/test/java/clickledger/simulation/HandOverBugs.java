@@ -28,6 +28,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.StoringReplica;
 import clickledger.simulation.world.Interposer;
 import clickledger.storage.archive.ParquetArchive;
 import java.util.List;
@@ -346,7 +347,7 @@ final class HandOverBugs {
     }
 
     private static Replica.Factory on(Predicate<ShardId> shards, Replica.Factory real, Hook hook) {
-        return (context, checkpoint) -> {
+        Replica.Factory computing = (context, checkpoint) -> {
             Replica replica = real.open(context, checkpoint);
             return shards.test(context.shard())
                     ? Interposer.wrap(
@@ -356,6 +357,15 @@ final class HandOverBugs {
                             (request, handle) -> hook.instead(replica, request, handle))
                     : replica;
         };
+        return Product.withStoring(
+                computing,
+                (shard, storing) -> Interposer.wrap(
+                        StoringReplica.class,
+                        storing,
+                        "handle",
+                        (request, handle) -> shards.test(shard) && request instanceof ReadManifest
+                                ? hook.instead(storing, request, handle)
+                                : handle.apply(request)));
     }
 
     private static ReplicaContext withFirstMap(ReplicaContext context, BooleanSupplier when) {

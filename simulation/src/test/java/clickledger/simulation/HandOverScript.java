@@ -178,6 +178,8 @@ final class HandOverScript {
             inspector.ask(shard, new SaveCheckpoint());
             pass(500);
         }
+        // A replica that only stores drops the files a little later.
+        pass(2000);
     }
 
     void skip(long byMs) {

@@ -2,6 +2,8 @@ package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
+import clickledger.cluster.net.Duty;
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
@@ -31,11 +33,18 @@ record Inspector(World world) {
         return poll(shard + " " + request, () -> world.outside().callLeader(shard, request, TIMEOUT_MS), wanted);
     }
 
+    /** A member that only stores is made to compute, if it can't answer otherwise. */
     <R> R await(ShardId shard, Member member, Request<R> request, Predicate<R> wanted) {
         int node = member.node().id();
         return poll(
                 shard + " on node " + node + " " + request,
-                () -> world.outside().callReplica(node, shard, request, TIMEOUT_MS),
+                () -> world.outside()
+                        .callReplica(node, shard, request, TIMEOUT_MS)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null && member.duty() == Duty.STORING) {
+                                Compute.ask(world.outside(), shard, node);
+                            }
+                        }),
                 wanted);
     }
 
@@ -92,7 +101,9 @@ record Inspector(World world) {
                     scheduler.nowMs() < deadlineMs,
                     LIVE_AFTER_HEALING,
                     () -> what + " still gives "
-                            + (answered ? answer.resultNow() : answer + " from " + world.groups()));
+                            + (answered
+                                    ? answer.resultNow()
+                                    : answer.handle((_, failure) -> failure).getNow(null) + " from " + world.groups()));
             scheduler.runFor(POLL_MS);
         }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.archive.CopySegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeliverBatches;
@@ -17,6 +18,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.StoringReplica;
 import clickledger.simulation.world.Interposer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,12 @@ public enum PlantedBug {
 
     /** A replica that has started from a checkpoint never learns that it leads. */
     NEW_LEADERS_ARE_NOT_TOLD,
+
+    /** A replica that only stores says that it has copied each archive file, and that it holds it. */
+    STORING_REPLICA_FEIGNS_ITS_FILES,
+
+    /** A replica that only stores never learns of a newer checkpoint, and so of no cut. */
+    STORING_REPLICA_MISSES_CHECKPOINTS,
 
     /** Invoice numbers start one too high. */
     INVOICE_NUMBERS_SKIP;
@@ -114,6 +122,14 @@ public enum PlantedBug {
                         real.open(context, checkpoint),
                         "leadershipChanged",
                         (leading, tell) -> checkpoint == null ? tell.apply(leading) : null);
+            case STORING_REPLICA_FEIGNS_ITS_FILES ->
+                onStoring(real, (method, arguments, call) -> switch (method) {
+                    case "holds" -> true;
+                    case "handle" -> arguments[0] instanceof CopySegment ? completedFuture(Done.DONE) : call.get();
+                    default -> call.get();
+                });
+            case STORING_REPLICA_MISSES_CHECKPOINTS ->
+                onStoring(real, (method, _, call) -> method.equals("stored") ? null : call.get());
             case INVOICE_NUMBERS_SKIP ->
                 onRequests(
                         real,
@@ -128,6 +144,10 @@ public enum PlantedBug {
     private static Replica.Factory onContext(Replica.Factory real, String method, Interposer.Behaviour behaviour) {
         return (context, checkpoint) ->
                 real.open(Interposer.wrap(ReplicaContext.class, context, method, behaviour), checkpoint);
+    }
+
+    private static Replica.Factory onStoring(Replica.Factory real, Interposer.Advice advice) {
+        return Product.withStoring(real, (_, storing) -> Interposer.around(StoringReplica.class, storing, advice));
     }
 
     private static Replica.Factory onRequests(Replica.Factory real, Interposer.Behaviour behaviour) {

@@ -16,6 +16,8 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.replica.StoringReplica;
+import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
@@ -25,6 +27,7 @@ import clickledger.storage.verdicts.RunVerdictStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
 final class Product {
@@ -90,14 +93,35 @@ final class Product {
 
             @Override
             public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
-                Replica.Factory real = switch (shard.kind()) {
+                return real(shard).digests(shard, checkpoint);
+            }
+
+            @Override
+            public Optional<StoringReplica.Opener> storing(ShardId shard) {
+                return wrapped.storing(shard).or(() -> real(shard).storing(shard));
+            }
+
+            private Replica.Factory real(ShardId shard) {
+                return switch (shard.kind()) {
                     case CLICK -> clicks(0, new ParquetArchive());
                     case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
                     case CONTROL -> ControlReplica.factory(Map.of());
                 };
-                return real.digests(shard, checkpoint);
             }
         };
+    }
+
+    /** Lets a test wrap the replicas that only store. */
+    static Replica.Factory withStoring(
+            Replica.Factory others, BiFunction<ShardId, StoringReplica, StoringReplica> wrap) {
+        Replica.Factory whole = compared(others);
+        return Interposer.wrap(
+                Replica.Factory.class,
+                whole,
+                "storing",
+                (shard, _) -> whole.storing((ShardId) shard)
+                        .<StoringReplica.Opener>map(opener -> (context, checkpoint) ->
+                                wrap.apply(context.shard(), opener.open(context, checkpoint))));
     }
 
     /** Lists in place of the click and ledger shards. Only opening is passed on, since a list has no file that could be rebuilt. */

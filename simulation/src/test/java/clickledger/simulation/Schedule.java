@@ -18,6 +18,7 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -27,7 +28,13 @@ import java.util.stream.Stream;
 /** One seed's cluster, traffic and faults, from its creation to its audit. */
 final class Schedule {
     /** How much a run did, which shows that it tested something. */
-    record Outcome(long fingerprint, int confirmed, int reads, int seals, long adjustments) {}
+    record Outcome(
+            long fingerprint,
+            int confirmed,
+            int reads,
+            int seals,
+            long adjustments,
+            Map<World.StoringStep, Long> storingSteps) {}
 
     /** What the clients had been told at some moment. */
     record Confirmed(int items, TokenUsers.Confirmed tokens, int credits) {}
@@ -215,6 +222,8 @@ final class Schedule {
     Outcome audit(long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         readers.readPeriods();
+        // The audit itself has every replica warm, so as to ask it.
+        Map<World.StoringStep, Long> storingSteps = Map.copyOf(world.storingSteps());
         List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
         new LedgerAudit(inspector, readers, truths).run(miscounting);
         new StoryAudit(inspector).run(truths, endMs, StoryAudit.STORIES_A_SHARD);
@@ -223,7 +232,12 @@ final class Schedule {
         long adjustments = auditSeals(truths, endMs);
         int seals = lastPeriod - world.spec().firstPeriod() + 1;
         return new Outcome(
-                scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
+                scheduler.fingerprint(),
+                writers.confirmed.size(),
+                readers.counts.size(),
+                seals,
+                adjustments,
+                storingSteps);
     }
 
     /** Audits how everything stands at the end, whatever clients were told while a wrong value lived. */

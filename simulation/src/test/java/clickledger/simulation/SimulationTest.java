@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.simulation.Schedule.Outcome;
+import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,13 @@ class SimulationTest {
                 outcomes.stream().mapToLong(Outcome::reads).sum(),
                 outcomes.stream().mapToLong(Outcome::seals).sum(),
                 outcomes.stream().mapToLong(Outcome::adjustments).sum());
+        for (World.StoringStep step : World.StoringStep.values()) {
+            long times = outcomes.stream()
+                    .mapToLong(outcome -> outcome.storingSteps().getOrDefault(step, 0L))
+                    .sum();
+            System.out.printf("storing replicas, %s: %,d%n", step, times);
+            assertThat(times).as("%s", step).isGreaterThanOrEqualTo(SCHEDULES / 100);
+        }
         assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.seals() > 0);
     }
 

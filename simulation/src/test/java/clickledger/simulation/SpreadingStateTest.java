@@ -201,6 +201,7 @@ class SpreadingStateTest {
             return real.open(context, checkpoint);
         });
         World world = schedule.world();
+        world.group(ShardId.ledger(0)).keepAllComputing();
         send(schedule);
         world.nodes().forEach(Node::noteWrongState);
         runs.forEach((node, run) -> {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,7 +19,7 @@ record StatusPrinter(
         Output output, JsonNode health, @Nullable JsonNode earlier) {
     private static final String CHECK_ROW = "%-11s %-4s %s";
     private static final String NODE_ROW = "%-5s %-12s %-12s %10s  %s";
-    private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s";
+    private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s  %s";
     private static final String MEND_ROW = "%-10s %-5s %-13s %5s  %-24s  %s";
     private static final String UNKNOWN = "-";
     private static final double GIB = 1 << 30;
@@ -61,7 +63,7 @@ record StatusPrinter(
         output.line(NODE_ROW, "node", "state", "zone", "disk free", "url");
         health.get("nodes").forEach(this::printNode);
         output.line("");
-        output.line(SHARD_ROW, "shard", "leader", "attempts/entries", "a second", "lag");
+        output.line(SHARD_ROW, "shard", "leader", "attempts/entries", "a second", "lag", "replicas");
         printShards("click_shards", "attempts");
         printShards("ledger_shards", "entries");
         if (!health.path("mends").isEmpty()) {
@@ -117,8 +119,18 @@ record StatusPrinter(
                     shown(shard.get("leader"), Long::toString),
                     shown(health.at(pointer), StatusPrinter::grouped),
                     rate(pointer),
-                    shown(shard.at("/figures/lag_ms"), ms -> String.format(Locale.ROOT, "%.1f s", ms / 1000.0)));
+                    shown(shard.at("/figures/lag_ms"), ms -> String.format(Locale.ROOT, "%.1f s", ms / 1000.0)),
+                    duties(shard));
         }
+    }
+
+    /** A node of 0.3.0 tells none. */
+    private static String duties(JsonNode shard) {
+        return Stream.of("computing", "warming", "storing")
+                .filter(duty -> !shard.path(duty).isEmpty())
+                .map(duty -> duty + " "
+                        + shard.get(duty).valueStream().map(JsonNode::toString).collect(Collectors.joining(" ")))
+                .collect(Collectors.joining(", "));
     }
 
     private String rate(String pointer) {

@@ -172,6 +172,18 @@ final class DigestTable {
         return outputs.getOrDefault(name, others.get(name));
     }
 
+    /** Whether all these nodes have had their say on the output that {@link #verify} stands at. */
+    boolean hasHeardAll(Collection<Integer> nodes) {
+        Tally tally = unverified.isEmpty()
+                ? null
+                : unconfirmed.get(unverified.element().digest());
+        return tally != null && nodes.stream().allMatch(tally::hasHeard);
+    }
+
+    void skipTo(long index) {
+        passedIndex = Math.max(passedIndex, index);
+    }
+
     /** This run makes no more outputs up to this index. */
     long passedIndex() {
         return passedIndex;

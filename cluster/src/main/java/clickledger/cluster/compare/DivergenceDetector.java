@@ -2,13 +2,16 @@ package clickledger.cluster.compare;
 
 import clickledger.cluster.compare.DigestTable.Dispute;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the digests of one run of a replica with those of the other replicas. It says what may be shown, sent and stored, and ends
@@ -44,6 +48,8 @@ public final class DivergenceDetector {
     private final FileBytesDigests fileBytes = new FileBytesDigests();
     private final Poll ofAll = new Poll(INTERVAL_MS, INTERVAL_MS, this::askAboutAll);
     private final Poll ofAwaited = new Poll(LONGEST_OUTPUT_PAUSE_MS, OUTPUT_TIMEOUT_MS, this::askAboutAwaited);
+    private final Poll ofNewestView = new Poll(INTERVAL_MS, OUTPUT_TIMEOUT_MS, this::askAboutNewestView);
+    private @Nullable StateDigest newestView;
 
     /** By the index that must be verified. */
     private final NavigableMap<Long, CompletableFuture<Done>> waiters = new TreeMap<>();
@@ -80,8 +86,22 @@ public final class DivergenceDetector {
             add(digest);
             if (digest.subject() instanceof StateDigest.Part) {
                 fileBytes.secondOf(digest).ifPresent(this::add);
+            } else if (digest.subject() instanceof StateDigest.Output
+                    && replica.shard().kind() == ShardId.Kind.LEDGER
+                    && !replica.isLeading()) {
+                newestView = digest;
+                ofNewestView.begin(CHECKPOINT_PAUSE_MS);
             }
         }
+    }
+
+    /** A replica that only stores has taken the checkpoint at this index, so it will make no earlier output. */
+    public void skippedTo(long index) {
+        table.skipTo(index);
+    }
+
+    public boolean hasDisputes() {
+        return !table.disputes().isEmpty();
     }
 
     /** Completes once the outputs that were reported up to this index may be let out, and never if the run ends first. */
@@ -170,7 +190,21 @@ public final class DivergenceDetector {
         if (waiters.isEmpty()) {
             return false;
         }
-        ofAwaited.ask(serving(), table.holdingUp(waiters.lastKey()));
+        List<Integer> computing = computing();
+        ofAwaited.ask(computing, table.holdingUp(waiters.lastKey()));
+        if (replica.quorum().isReachedBy(computing) && table.hasHeardAll(computing)) {
+            Compute.askAllThatStore(shards, replica.shard());
+        }
+        return true;
+    }
+
+    /** If the leader dies, reads wait until this view is confirmed. Asking only then would make them wait for a replica to warm. */
+    private boolean askAboutNewestView() {
+        StateDigest view = Objects.requireNonNull(newestView);
+        if (table.isConfirmed(view)) {
+            return false;
+        }
+        ofNewestView.ask(computing(), List.of(view));
         return true;
     }
 
@@ -188,6 +222,9 @@ public final class DivergenceDetector {
         } else if (awaitsReplay() && isItsTurn(replayable().findFirst().orElseThrow())) {
             replay(replayable().map(Dispute::digest).toList(), false);
         } else {
+            if (hasDisputes()) {
+                Compute.askAllThatStore(shards, replica.shard());
+            }
             release();
             replica.compared();
         }
@@ -242,6 +279,11 @@ public final class DivergenceDetector {
         return replica.quorum().members().stream()
                 .filter(node -> node == replica.node() || nodes.contains(node))
                 .toList();
+    }
+
+    private List<Integer> computing() {
+        List<Integer> storing = shards.storingNodes(replica.shard());
+        return serving().stream().filter(node -> !storing.contains(node)).toList();
     }
 
     private static Stream<StateDigest> stateOf(List<StateDigest> checkpoint) {

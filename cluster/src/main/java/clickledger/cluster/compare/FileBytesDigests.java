@@ -13,13 +13,17 @@ final class FileBytesDigests {
     /** The digests of all other parts, by the name that their second would have. */
     private final SequencedMap<String, StateDigest> unread = new LinkedHashMap<>();
 
+    static String nameFor(StateDigest part) {
+        return part.name() + " with digest " + part.value();
+    }
+
     void wrote(String file, long checksum) {
         keep(written, file, checksum);
     }
 
     /** Nothing unless this run has written the file. */
     Optional<StateDigest> secondOf(StateDigest part) {
-        String name = part.name() + " with digest " + part.value();
+        String name = nameFor(part);
         Long checksum = written.remove(part.name());
         if (checksum == null) {
             keep(unread, name, part);

@@ -10,7 +10,16 @@ final class FetchPace {
 
     private static final int HEADROOM = 3;
 
-    private long lastStartMs = Long.MIN_VALUE / 2;
+    private long lastStartMs;
+
+    FetchPace() {
+        this(Long.MIN_VALUE / 2);
+    }
+
+    /** The first files are those that were made since then. */
+    FetchPace(long sinceMs) {
+        lastStartMs = sinceMs;
+    }
 
     long bytesPerSecond(long sizeBytes, long nowMs) {
         if (sizeBytes <= FileSource.CHUNK_BYTES) {

@@ -214,7 +214,15 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     }
 
     public CompletableFuture<Optional<Offer>> offerOf(int node) {
-        return ask(node, new FileSource.ReadCheckpoint(folder.shard()))
+        return offerOf(node, new FileSource.ReadCheckpoint(folder.shard()));
+    }
+
+    CompletableFuture<Optional<Offer>> offerAfter(long index, int node) {
+        return offerOf(node, new FileSource.ReadNewerCheckpoint(folder.shard(), index));
+    }
+
+    private CompletableFuture<Optional<Offer>> offerOf(int node, Request<StoredCheckpoint> read) {
+        return ask(node, read)
                 .handle((checkpoint, failure) ->
                         failure == null ? Optional.of(new Offer(node, checkpoint)) : Optional.empty());
     }

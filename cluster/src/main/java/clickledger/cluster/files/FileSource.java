@@ -48,6 +48,15 @@ public final class FileSource {
         }
     }
 
+    /** A checkpoint can be large, so one that is no newer than the asker's is {@code NOT_FOUND}. */
+    @Format(value = "files.read-newer-checkpoint", since = 3)
+    record ReadNewerCheckpoint(ShardId shard, long afterIndex) implements Request<StoredCheckpoint> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
     @Format("files.read-chunk")
     record ReadChunk(ShardId shard, FileRef file, long offset, int maxBytes) implements Request<Chunk> {
         @Override
@@ -80,7 +89,12 @@ public final class FileSource {
     public static void serve(FileServices services, Function<ShardId, @Nullable Holder> holders) {
         FileSource source = new FileSource(services.loop(), holders);
         Transport transport = services.transport();
-        transport.serve(ReadCheckpoint.class, (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read)));
+        transport.serve(
+                ReadCheckpoint.class,
+                (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read.shard(), Long.MIN_VALUE)));
+        transport.serve(
+                ReadNewerCheckpoint.class,
+                (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read.shard(), read.afterIndex())));
         transport.serve(
                 ReadChunk.class, (_, read) -> Steps.done().thenComposeAsync(_ -> source.inTurn(read), services.loop()));
         transport.serve(Suspect.class, (_, suspect) -> {
@@ -89,10 +103,10 @@ public final class FileSource {
         });
     }
 
-    private StoredCheckpoint checkpoint(ReadCheckpoint read) {
-        StoredCheckpoint checkpoint = holder(read.shard()).offer();
-        if (checkpoint == null) {
-            throw new Refusal(Refusal.Code.NOT_FOUND, read.shard() + " has no checkpoint here");
+    private StoredCheckpoint checkpoint(ShardId shard, long afterIndex) {
+        StoredCheckpoint checkpoint = holder(shard).offer();
+        if (checkpoint == null || checkpoint.index() <= afterIndex) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, shard + " has no checkpoint here");
         }
         return checkpoint;
     }

@@ -77,6 +77,13 @@ public final class FileUpkeep {
         }));
     }
 
+    /** For a run that only stores. It goes on until the run ends. */
+    public CheckpointMirror mirror(CheckpointMirror.Owner replica) {
+        CheckpointMirror mirror = new CheckpointMirror(run, copier, replica);
+        mirror.start();
+        return mirror;
+    }
+
     /** For a new file, as {@link ReplicaContext#fetch}. It is not held to {@code copy.rate}, since it must keep up with the clicks. */
     public CompletableFuture<Done> fetch(int node, FileRef file, BooleanSupplier mayStore) {
         Pacer pacer = new Pacer(run.loop, fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));

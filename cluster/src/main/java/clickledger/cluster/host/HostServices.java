@@ -32,6 +32,7 @@ record HostServices(
         DiskSpace space,
         NodeHealth health,
         Incidents incidents,
+        DutyCounts duties,
         MendHistory mends,
         Quarantine quarantine,
         FileServices files,

@@ -233,7 +233,7 @@ final class MemberWatch {
                 && instance.isOpen()
                 && (instance.hasCaughtUp() || !instance.awaitsFiles())
                 && (instance.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
-        return ready ? null : "it is still catching up";
+        return ready || keeper.duty.isSwitching() ? null : "it is still catching up";
     }
 
     /** Only while the replica runs, since Recovery goes by where the log begins. */

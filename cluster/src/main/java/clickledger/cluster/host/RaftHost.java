@@ -119,6 +119,7 @@ public final class RaftHost implements ReplicaHost {
                 space,
                 new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS)),
                 new Incidents(),
+                new DutyCounts(),
                 mends,
                 quarantine,
                 new FileServices(
@@ -220,6 +221,11 @@ public final class RaftHost implements ReplicaHost {
     private void serve() {
         FileSource.serve(services.files(), keepers::get);
         revival.serve();
+        services.transport()
+                .serve(
+                        DutyCounts.Read.class,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                services.duties().report()));
         services.quarantine().serve(services.transport());
         new Doubts(services).serve();
         services.transport()
@@ -275,7 +281,10 @@ public final class RaftHost implements ReplicaHost {
         return services.incidents()
                 .report(
                         services.space(),
-                        instances().stream().map(instance -> instance.fileSet).toList(),
+                        keepers.values().stream()
+                                .filter(ReplicaKeeper::isRunning)
+                                .map(ReplicaKeeper::files)
+                                .toList(),
                         peers.clock().agreesWithThoseRead(heard),
                         services.mends().all(),
                         keepers.values().stream()
@@ -333,13 +342,6 @@ public final class RaftHost implements ReplicaHost {
 
     private Stream<RaftMember> members() {
         return keepers.values().stream().flatMap(keeper -> Optional.ofNullable(keeper.member()).stream());
-    }
-
-    private List<ReplicaInstance> instances() {
-        return keepers.values().stream()
-                .flatMap(keeper -> Optional.ofNullable(keeper.instance()).stream())
-                .filter(instance -> !instance.ending.isDone())
-                .toList();
     }
 
     private static boolean canHandOver(RaftMember member) {

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.compare.DivergenceDetector;
+import clickledger.cluster.files.CheckpointMirror;
 import clickledger.cluster.files.ChecksummedFiles;
 import clickledger.cluster.files.FileSet;
 import clickledger.cluster.files.FileUpkeep;
@@ -26,10 +27,12 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.replica.StoringReplica;
 import clickledger.raft.Entry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,19 +52,31 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     final DivergenceDetector detector;
     final HeldCheckpoints checkpoints;
     final boolean replaysAfterDispute;
+    final boolean onlyStores;
     final FileSet fileSet;
     final FileUpkeep upkeep;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
 
     private final HostServices services;
+    private final Runnable onElected;
     private final Map<Long, CompletableFuture<Object>> openRequests = new ConcurrentHashMap<>();
     private final AtomicLong requestIds = new AtomicLong();
 
     private volatile @Nullable Replica replica;
     private volatile boolean caughtUp;
     private volatile boolean lacksRoom;
+    private @Nullable CheckpointMirror mirror;
 
-    ReplicaInstance(HostServices services, RaftMember member, FileSet fileSet, Disk.Store files) {
+    /** {@code onElected} runs on the node's loop whenever the member is seen to lead while the replica can't. */
+    ReplicaInstance(
+            HostServices services,
+            RaftMember member,
+            FileSet fileSet,
+            Disk.Store files,
+            boolean onlyStores,
+            Runnable onElected) {
+        this.onlyStores = onlyStores;
+        this.onElected = onElected;
         this.fileSet = fileSet;
         this.services = services;
         this.member = member;
@@ -104,13 +119,26 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
                         detector.report(digests);
                     });
                 }
-                replica = factory.open(context, start == null ? null : start.checkpoint());
+                replica = onlyStores
+                        ? openStoring(factory, context, Objects.requireNonNull(start))
+                        : factory.open(context, start == null ? null : start.checkpoint());
             } catch (FormatException e) {
                 end(new Ending.Disowned(Derived.CHECKPOINT, "it cannot decode its state: " + e.getMessage()));
                 return;
             }
             applier.begin(replica);
         });
+    }
+
+    private Replica openStoring(Replica.Factory factory, InstanceContext context, StoredCheckpoint start) {
+        StoringReplica storing = factory.storing(shard).orElseThrow().open(context, start.checkpoint());
+        services.loop().execute(() -> mirror = upkeep.mirror(new MirroringInstance(this, storing, factory, services)));
+        return storing;
+    }
+
+    /** See {@link CheckpointMirror#whyStuck}. On the node's loop. */
+    Optional<String> whyStuck() {
+        return mirror == null ? Optional.empty() : mirror.whyStuck();
     }
 
     CompletableFuture<?> handle(Request<?> request) {
@@ -222,7 +250,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
 
     /** On the node's loop, after its end. Completes there once nothing of it touches the folder any more. */
     CompletableFuture<?> close() {
-        member.detach(false);
+        member.detach(onlyStores);
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));
@@ -237,6 +265,9 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     @Override
     public void wake() {
         applier.wake();
+        if ((onlyStores || !caughtUp) && member.leadership().isElected()) {
+            services.loop().execute(onElected);
+        }
     }
 
     @Override

@@ -65,6 +65,8 @@ final class ReplicaKeeper implements FileSource.Holder {
     /** Completes when nothing touches the folder any more, because the node is stopping or the replica has been removed. */
     final CompletableFuture<Done> finished = new CompletableFuture<>();
 
+    final DutyKeeper duty;
+
     private final HostServices services;
     private final NodeLoop loop;
     private final Supplier<Replica.Factory> factory;
@@ -104,6 +106,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         folder = new ShardFolder(services.machine().data(), shard);
         files = new FileSet(folder);
         forks = new ForkWatch(services, winner -> on(new Event.Forked(winner)));
+        duty = new DutyKeeper(services, this, shard);
         life = new Life(shard, new Wiring(), LOG);
     }
 
@@ -131,6 +134,12 @@ final class ReplicaKeeper implements FileSource.Holder {
     @Nullable
     ReplicaInstance instance() {
         return instance;
+    }
+
+    /** Whether it has an instance, or is only between two duties. For any thread. */
+    boolean isRunning() {
+        ReplicaInstance current = instance;
+        return (current != null && !current.ending.isDone()) || duty.isSwitching();
     }
 
     /** Null while the log is closed. For any thread. */
@@ -164,6 +173,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         MemberWatch current = watch;
         if (current != null && !life.isCancelled()) {
             current.check(instance);
+            duty.check(current.member);
             forks.check(current.member);
         }
     }
@@ -180,7 +190,7 @@ final class ReplicaKeeper implements FileSource.Holder {
                 Steps.done().thenComposeAsync(_ -> current.lineage.judge(apply, current.membership), loop);
             case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
             case ReadDigests read -> Steps.done().thenApplyAsync(_ -> running.detector.answer(read), loop);
-            case Compute _ -> Steps.done();
+            case Compute _ -> Steps.done().thenApplyAsync(_ -> duty.compute(), loop);
             default -> running.handle(request);
         };
     }
@@ -190,9 +200,10 @@ final class ReplicaKeeper implements FileSource.Holder {
      * thread.
      */
     Optional<ReplicaReport> report() {
-        ReplicaInstance current = instance;
-        ReplicaReport report =
-                current == null ? new ReplicaReport(shard, false, false, 0, -1, List.of()) : current.report();
+        ReplicaReport report = duty.describe(() -> {
+            ReplicaInstance current = instance;
+            return current == null ? new ReplicaReport(shard, false, false, 0, -1, List.of()) : current.report();
+        });
         if (report.serving()) {
             inTransit = false;
         }
@@ -206,7 +217,9 @@ final class ReplicaKeeper implements FileSource.Holder {
             case State.Loading _ -> load(requireNonNull(member()));
             case State.Preparing preparing ->
                 requireNonNull(attempt).take(preparing, what -> on(new Event.Repaired(what)));
-            case State.Replaying _ -> startInstance(requireNonNull(attempt));
+            case State.Replaying _ -> startInstance(requireNonNull(attempt), false);
+            case State.Skimming _ -> startInstance(requireNonNull(attempt), true);
+            case State.Switching _ -> closeInstance();
             case State.Stopping _ ->
                 Steps.andFinally(Steps.done().thenCompose(_ -> closeInstance()), this::closeFolder);
             case State.NotingOutvote noting -> loop.blocking(() -> folder.writeOutvoted(noting.note()));
@@ -232,6 +245,7 @@ final class ReplicaKeeper implements FileSource.Holder {
                     RaftMember member =
                             new RaftMember(shard, log, services.machine(), services.raft(), this::keepReplaced);
                     member.restore(checkpointBase());
+                    duty.opened(member);
                     watch = new MemberWatch(services, this, member, spread);
                     Futures.orLog(member.failure().thenAccept(cause -> on(new Event.LogFailed(Refusal.unwrap(cause)))));
                 });
@@ -258,12 +272,14 @@ final class ReplicaKeeper implements FileSource.Holder {
                             replicas,
                             store,
                             services.catchUpPace().until(life::isCancelled));
+                    duty.loaded(replicas);
                     return attempt.load();
                 }));
     }
 
-    private CompletableFuture<Event.Ended> startInstance(StartAttempt prepared) {
-        ReplicaInstance started = new ReplicaInstance(services, prepared.member, files, prepared.store);
+    private CompletableFuture<Event.Ended> startInstance(StartAttempt prepared, boolean onlyStores) {
+        ReplicaInstance started =
+                new ReplicaInstance(services, prepared.member, files, prepared.store, onlyStores, duty::elected);
         instance = started;
         started.start(prepared.factory);
         return loop.adopt(started.ending).thenApply(Event.Ended::new);
@@ -346,8 +362,12 @@ final class ReplicaKeeper implements FileSource.Holder {
 
         @Override
         public void enter(State state) {
+            if (state instanceof State.Serving) {
+                requireNonNull(instance).setCaughtUp();
+            }
+            duty.entered(state);
             switch (state) {
-                case State.Serving _ -> requireNonNull(instance).setCaughtUp();
+                case State.Serving _ -> {}
                 case State.Finished _ -> finished.complete(Done.DONE);
                 default -> {
                     step = Steps.done().thenCompose(_ -> take(state));

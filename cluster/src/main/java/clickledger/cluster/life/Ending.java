@@ -36,4 +36,7 @@ public sealed interface Ending {
 
     /** It needs another replica's checkpoint. */
     record Behind() implements Ending {}
+
+    /** Nothing is wrong, but it is to begin or to stop computing. */
+    record Switched(boolean toStoring) implements Ending {}
 }

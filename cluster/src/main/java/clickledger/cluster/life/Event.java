@@ -22,6 +22,9 @@ public sealed interface Event {
     /** Its log is not in doubt, it votes, and its instance has applied what a leader had just committed. */
     record CaughtUp() implements Event {}
 
+    /** The running instance is to give way to one that only stores, or to one that computes. Without one, it is ignored. */
+    record Switch(boolean toStoring) implements Event {}
+
     /** The open log must be closed and opened again. */
     record LogFailed(Throwable cause) implements Event {}
 

@@ -89,13 +89,15 @@ public final class Life {
             case Event.Done _ -> done();
             case Event.Answer(boolean yes) -> answered(yes);
             case Event.Loaded(UnfinishedCopy copy) -> loaded(copy);
+            case Event.Ended(Ending.Switched(boolean toStoring)) -> enter(new State.Switching(toStoring));
+            case Event.Switch(boolean toStoring) -> endInstance(new Ending.Switched(toStoring));
             case Event.Ended(Ending why) -> enter(new State.Stopping(why));
             case Event.Failed(Throwable cause) -> failed(cause);
             case Event.Repaired(String what) -> trust.repaired(what);
             case Event.Invited _ -> invitedUntilMs = nowMs + Membership.INVITATION_MS;
             case Event.Start _ when state instanceof State.Dormant -> begin();
             case Event.CaughtUp _
-            when state instanceof State.Replaying -> {
+            when state instanceof State.Replaying || state instanceof State.Skimming -> {
                 enter(new State.Serving());
                 trust.caughtUp();
             }
@@ -132,6 +134,8 @@ public final class Life {
                 trust.repaired("its checkpoint was damaged, so it replayed its log");
                 startInstance();
             }
+            case State.Switching(boolean toStoring) ->
+                runUnlessEnded(toStoring ? new State.Skimming() : new State.Replaying());
             case State.Stopping(Ending why) -> stopped(why);
             case State.NotingOutvote(Outvoted _, Ending why) -> {
                 trust.noteWasStored();
@@ -306,8 +310,12 @@ public final class Life {
     private void startInstance() {
         thaw();
         effects.prepared();
+        runUnlessEnded(new State.Replaying());
+    }
+
+    private void runUnlessEnded(State instance) {
         boolean mayRun = goal == Goal.SERVE && log instanceof Log.Open;
-        enter(mayRun ? new State.Replaying() : new State.Stopping(new Ending.Closed()));
+        enter(mayRun ? instance : new State.Stopping(new Ending.Closed()));
     }
 
     private void giveUpStart(Throwable cause) {
@@ -386,7 +394,7 @@ public final class Life {
     }
 
     private void endInstance(Ending why) {
-        if (state instanceof State.Replaying || state instanceof State.Serving) {
+        if (state instanceof State.Replaying || state instanceof State.Skimming || state instanceof State.Serving) {
             effects.interrupt(why);
         }
     }

@@ -54,8 +54,14 @@ public sealed interface State {
     /** Starts an instance from the checkpoint. Ends with {@link Event.Ended}. */
     record Replaying() implements State {}
 
-    /** The same step, once the instance has caught up. */
+    /** The same for an instance that only stores. No start leads here, so whatever goes wrong, the next instance computes. */
+    record Skimming() implements State {}
+
+    /** The same step as either, once the instance has caught up. */
     record Serving() implements State {}
+
+    /** Closes the instance, and leaves the folder open for one of the other kind. */
+    record Switching(boolean toStoring) implements State {}
 
     /** Closes the instance and the folder, as far as they are open. */
     record Stopping(Ending why) implements State {}

@@ -41,6 +41,7 @@ final class ModelNode implements Effects {
     private boolean isJoining;
     private boolean folderIsOpen;
     private boolean isPrepared;
+    private boolean isSwitching;
     private boolean hasTriedToLeave;
     private long neededIndex = -1;
 
@@ -79,7 +80,7 @@ final class ModelNode implements Effects {
         send(new Event.Start());
         for (int steps = 0; !finished && !(serving && interruption == null); steps++) {
             require(steps < 40, "it serves or ends once the faults do");
-            if (step instanceof State.Replaying && interruption == null) {
+            if (runs() && interruption == null) {
                 send(new Event.CaughtUp());
             } else {
                 endStep();
@@ -113,11 +114,16 @@ final class ModelNode implements Effects {
                 send(new Event.Forked(new State.Fork(2, Base.EMPTY, random.nextBoolean())));
                 require(frozen || !logIsOpen || logHasFailed, "a fork freezes the member at once");
             }
+            case 12, 13, 14, 15, 16, 17, 18, 19, 20, 21 -> send(new Event.Switch(random.nextBoolean()));
             default -> {
                 started = true;
                 send(random.nextBoolean() ? new Event.Start() : new Event.CaughtUp());
             }
         }
+    }
+
+    private boolean runs() {
+        return step instanceof State.Replaying || step instanceof State.Skimming;
     }
 
     private void endStep() {
@@ -157,7 +163,7 @@ final class ModelNode implements Effects {
             case State.DeletingCheckpoint _ -> replaceCheckpoint(-1);
             case State.UndoingCopy _ -> isCopying = false;
             case State.NotingOutvote noting -> note = noting.note();
-            case State.Replaying _ -> {
+            case State.Replaying _, State.Skimming _ -> {
                 return new Event.Ended(interruption != null ? interruption : ending());
             }
             default -> {}
@@ -210,7 +216,7 @@ final class ModelNode implements Effects {
         story.add(state);
         require(!finished, "nothing follows the end");
         if (state instanceof State.Serving) {
-            require(step instanceof State.Replaying && !serving, "only an instance catches up");
+            require(runs() && !serving, "only an instance catches up");
             serving = true;
             return;
         }
@@ -249,7 +255,13 @@ final class ModelNode implements Effects {
                 folderIsOpen = true;
                 isPrepared = false;
             }
-            case State.Replaying _ -> {
+            case State.Switching _ -> {
+                require(folderIsOpen && isPrepared, "only a prepared folder changes its instance");
+                isSwitching = true;
+            }
+            case State.Replaying _, State.Skimming _ -> {
+                require(isSwitching || state instanceof State.Replaying, "every start computes");
+                isSwitching = false;
                 require(isPrepared && !isWrong && !isCopying && !isDamaged, "it runs from a sound checkpoint");
                 require(checkpointIndex >= neededIndex, "the log continues the checkpoint");
                 require(logIsOpen && !logHasFailed && !frozen, "its member works");
@@ -258,6 +270,7 @@ final class ModelNode implements Effects {
             case State.Stopping(Ending why) -> {
                 require(!(isJoining && frozen) || logHasFailed, "a member thaws once it has tried to join");
                 isJoining = false;
+                isSwitching = false;
                 folderIsOpen = false;
                 failuresSinceRest += why instanceof Ending.Failed ? 1 : 0;
                 require(failuresSinceRest <= 1, "it rests between two failures");

@@ -30,6 +30,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.replica.StoringReplica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,11 @@ public final class ClickShard implements Replica {
         @Override
         public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
             return ClickDigests.of(this, checkpoint);
+        }
+
+        @Override
+        public Optional<StoringReplica.Opener> storing(ShardId shard) {
+            return Optional.of((context, checkpoint) -> new StoringClickShard(context, archive, checkpoint));
         }
 
         @Override

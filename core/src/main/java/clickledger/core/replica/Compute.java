@@ -1,7 +1,6 @@
 package clickledger.core.replica;
 
 import clickledger.core.io.Format;
-import java.util.List;
 
 /**
  * Has a replica compute for the next ten seconds at least, so that it can lead, confirm results or break a tie. One that only
@@ -18,10 +17,7 @@ public record Compute() implements Request<Done> {
 
     /** For a result on which those that compute don't agree. */
     public static void askAllThatStore(Shards shards, ShardId shard) {
-        List<Integer> computing = shards.computingNodes(shard);
-        shards.servingNodes(shard).stream()
-                .filter(node -> !computing.contains(node))
-                .forEach(node -> ask(shards, shard, node));
+        shards.storingNodes(shard).forEach(node -> ask(shards, shard, node));
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.Optional;
  * The rule by which replicas' results are compared: a value is right if most members have made it. So two values are never
  * both right, and a further answer never undoes a decision.
  *
- * @param members the nodes whose replicas compute the shard's state. No other node's word counts
+ * @param members the shard's voters. No other node's word counts
  */
 public record Quorum(List<Integer> members) {
     /** Whether these nodes decide, if they agree. */

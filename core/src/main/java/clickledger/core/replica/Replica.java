@@ -35,6 +35,11 @@ public interface Replica {
             return List.of();
         }
 
+        /** Nothing for a kind of shard in which every replica computes. */
+        default Optional<StoringReplica.Opener> storing(ShardId shard) {
+            return Optional.empty();
+        }
+
         /** Nothing for a kind of shard that stores no attempts or verdicts. */
         default Optional<OrphanScanner> orphanScanner() {
             return Optional.empty();

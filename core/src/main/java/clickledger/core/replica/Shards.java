@@ -29,6 +29,14 @@ public interface Shards {
         return servingNodes(shard);
     }
 
+    /** The rest of those that serve. Some may be warming. */
+    default List<Integer> storingNodes(ShardId shard) {
+        List<Integer> computing = computingNodes(shard);
+        return servingNodes(shard).stream()
+                .filter(node -> !computing.contains(node))
+                .toList();
+    }
+
     /** The nodes that vote by the last word of the shard's leader, be they up or not. None if no leader is heard. Only a hint too. */
     default List<Integer> votingNodes(ShardId shard) {
         return servingNodes(shard);

@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Quorum;
 import clickledger.core.replica.Refusal;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
-/** Puts one question to each serving voter of a shard, and judges the answers by that shard's {@link Quorum}. */
+/** Puts one question to each computing voter of a shard, and judges the answers by that shard's {@link Quorum}. If they decide nothing, the other voters warm for the next poll. */
 final class ReplicaPoll<R> {
     private final ShardId shard;
     private final String subject;
@@ -31,7 +32,7 @@ final class ReplicaPoll<R> {
         this.shard = shard;
         this.subject = subject;
         quorum = new Quorum(shards.votingNodes(shard));
-        asked = shards.servingNodes(shard).stream()
+        asked = shards.computingNodes(shard).stream()
                 .filter(quorum.members()::contains)
                 .sorted()
                 .toList();
@@ -44,7 +45,11 @@ final class ReplicaPoll<R> {
                                     "node " + node + ": " + Refusal.of(failure).getMessage());
                             return null;
                         }));
-        Futures.whenDone(finished, (_, _) -> decided.completeExceptionally(conflict(hindrance())));
+        Futures.whenDone(finished, (_, _) -> {
+            if (decided.completeExceptionally(conflict(hindrance())) && quorum.isReachedBy(asked)) {
+                Compute.askAllThatStore(shards, shard);
+            }
+        });
     }
 
     static <R> ReplicaPoll<R> of(Shards shards, ShardId shard, String subject, Request<R> request, long timeoutMs) {

@@ -2,6 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.group.RaftMember;
 import clickledger.core.io.Wire;
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.Entry;
@@ -70,6 +71,14 @@ public final class Group {
     public void passLeadTo(Member member) {
         passedMs = scheduler.nowMs();
         member.raft().map(RaftMember::self).ifPresent(heir -> leaders().forEach(leader -> leader.passLeadTo(heir)));
+    }
+
+    /** From now on no replica only stores. */
+    public void keepAllComputing() {
+        members()
+                .forEach(member ->
+                        Compute.ask(world.outside(), shard, member.node().id()));
+        scheduler.after(1000, this::keepAllComputing);
     }
 
     /** Whether it has a leader, and no leader counts on an incarnation of that node but the one that it runs. */

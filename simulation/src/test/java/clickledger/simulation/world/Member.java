@@ -1,6 +1,7 @@
 package clickledger.simulation.world;
 
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
@@ -24,6 +25,10 @@ public record Member(Node node, ShardId shard) {
 
     public boolean serving() {
         return report().filter(ReplicaReport::serving).isPresent();
+    }
+
+    public Duty duty() {
+        return report().map(ReplicaReport::duty).orElse(Duty.COMPUTING);
     }
 
     public Optional<ReplicaReport> report() {

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
@@ -12,6 +13,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.replica.StoringReplica;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +21,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Stands between a replica and its host. It makes each effect a step at which the node may crash, and checks what the host promises. */
-final class Observer implements Replica {
+class Observer implements Replica {
     private final Group group;
     private final Program program;
     private final Scheduler scheduler;
-    private final Replica replica;
+    final Replica replica;
     private long appliedIndex;
     private boolean saving;
 
@@ -37,6 +39,49 @@ final class Observer implements Replica {
         program.openReplicas().add(this);
     }
 
+    private static final class OfStoring extends Observer implements StoringReplica {
+        private final StoringReplica storing;
+        private final Member member;
+
+        OfStoring(Opener real, Group group, Program program, ReplicaContext context, Checkpoint checkpoint) {
+            super(real::open, group, program, context, checkpoint);
+            storing = (StoringReplica) replica;
+            member = group.on(program.node().id());
+            count(World.StoringStep.BEGAN);
+        }
+
+        @Override
+        public boolean fetches(FileRef file) {
+            return storing.fetches(file);
+        }
+
+        @Override
+        public boolean holds(FileRef file) {
+            return storing.holds(file);
+        }
+
+        @Override
+        public void stored(Checkpoint checkpoint) {
+            count(World.StoringStep.TOOK_CHECKPOINT);
+            storing.stored(checkpoint);
+        }
+
+        @Override
+        public void close() {
+            if (member.report().filter(ReplicaReport::warming).isPresent()) {
+                boolean elected = member.raft()
+                        .filter(raft -> raft.leadership().isElected())
+                        .isPresent();
+                count(elected ? World.StoringStep.WON_ELECTION : World.StoringStep.WARMED);
+            }
+            super.close();
+        }
+
+        private void count(World.StoringStep step) {
+            member.node().world().storingSteps().merge(step, 1L, Long::sum);
+        }
+    }
+
     static Replica.Factory of(Replica.Factory real, Group group, Program program) {
         return new Replica.Factory() {
             @Override
@@ -47,6 +92,13 @@ final class Observer implements Replica {
             @Override
             public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
                 return real.digests(shard, checkpoint);
+            }
+
+            @Override
+            public Optional<StoringReplica.Opener> storing(ShardId shard) {
+                return real.storing(shard)
+                        .map(opener ->
+                                (context, checkpoint) -> new OfStoring(opener, group, program, context, checkpoint));
             }
 
             @Override
@@ -70,7 +122,9 @@ final class Observer implements Replica {
         appliedIndex = index;
         Object result = replica.apply(index, entry);
         program.checkAlive();
-        if (!program.node().decidesWrongly() && !group.mayDiffer(program.node().id())) {
+        if (canLead()
+                && !program.node().decidesWrongly()
+                && !group.mayDiffer(program.node().id())) {
             group.applied(index, result);
         }
         return result;

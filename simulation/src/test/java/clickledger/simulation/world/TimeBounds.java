@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.net.Duty;
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ final class TimeBounds {
         return world.nodes().stream()
                 .filter(Node::running)
                 .filter(node -> node.program().orElseThrow().stuckForMs(group.shard()) < STALL_MS)
+                .filter(node -> group.on(node.id()).duty() == Duty.COMPUTING)
                 .flatMap(node -> group.on(node.id()).raft().stream())
                 .anyMatch(member -> member.status().leading() && member.disk().unsyncedForMs() < STALL_MS);
     }

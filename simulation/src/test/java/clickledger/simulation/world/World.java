@@ -42,6 +42,15 @@ public final class World {
         void start(Node node, Machine machine, Transport transport, Shards shards) throws IOException;
     }
 
+    /** What replicas that only store have done. */
+    public enum StoringStep {
+        BEGAN,
+        TOOK_CHECKPOINT,
+        WARMED,
+        WON_ELECTION
+    }
+
+    private final Map<StoringStep, Long> storingSteps = new TreeMap<>();
     private final List<NodePart> parts = new ArrayList<>();
     private final Scheduler scheduler;
     private final Replica.Factory replicas;
@@ -121,6 +130,11 @@ public final class World {
 
     void happened(Node where) {
         onEvent.accept(where);
+    }
+
+    /** How often each was taken, which shows that a run tested it. */
+    public Map<StoringStep, Long> storingSteps() {
+        return storingSteps;
     }
 
     public Founders founders() {

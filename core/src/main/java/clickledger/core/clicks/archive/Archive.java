@@ -3,6 +3,7 @@ package clickledger.core.clicks.archive;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.FileRef;
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Refusal;
@@ -39,6 +40,11 @@ public final class Archive {
 
         /** Proposes an entry that, on every replica, calls {@link #apply}. */
         CompletableFuture<?> propose(Listing listing);
+
+        /** One that sees no rolls can't tell to which day a carried file belongs. It takes days from checkpoints instead. */
+        default boolean closesDays() {
+            return true;
+        }
     }
 
     private static final int MAX_UNLISTED_SEGMENTS = 32;
@@ -79,7 +85,8 @@ public final class Archive {
         checks = new SegmentChecks(
                 context, format, catalog, copies, digests, context.loop().elapsedMs());
         carried = new RecountEvidence(context, state, this::closeDayIfDue);
-        dayCloser = new DayCloser(context, catalog, copies, carried, this::archivedThroughMs);
+        dayCloser = new DayCloser(
+                context, catalog, copies, carried, () -> owner.closesDays() ? archivedThroughMs() : Long.MIN_VALUE);
         fetcher = new SegmentFetcher(context, catalog, copies, dayCloser::closeIfDue);
         fetcher.wake();
     }
@@ -106,6 +113,38 @@ public final class Archive {
         fetcher.wake();
         context.loop().execute(dayCloser::closeIfDue);
         wakeLister();
+    }
+
+    /** For a replica that only stores, and so learns of each roll from its listing. */
+    public void applyWithoutRows(Listing listing) {
+        for (ArchivedSegment segment : listing.segments()) {
+            if (segment.number() == catalog.rolledCount()) {
+                rolled(segment.info());
+            }
+        }
+        apply(listing);
+    }
+
+    /** For such a replica, once it has stored another's checkpoint. */
+    public void follow(ArchiveState confirmed) {
+        for (ArchivedSegment segment : confirmed.listed()) {
+            if (segment.number() >= catalog.days().endSegment() && !segment.equals(catalog.listed(segment.number()))) {
+                throw new IllegalStateException("the other replicas list segment " + segment.number() + " otherwise");
+            }
+        }
+        confirmed.days().stream().skip(catalog.days().all().size()).forEach(dayCloser::close);
+    }
+
+    /** Whether a segment's file is listed, and on this disk. For any thread. */
+    public boolean holds(FileRef file) {
+        return copies.holdsListed(file);
+    }
+
+    /** Whether a replica that only stores can {@link #handle} the request. */
+    public static boolean needsNoRows(Request<?> request) {
+        return request instanceof ReadManifest
+                || request instanceof CopySegment
+                || request instanceof RecountEvidence.Copy;
     }
 
     public void apply(RecountEvidence.Kept entry) {

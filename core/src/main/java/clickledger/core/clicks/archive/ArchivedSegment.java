@@ -50,8 +50,11 @@ public record ArchivedSegment(
     }
 
     boolean describes(SegmentInfo rolled) {
-        return rolled.equals(
-                new SegmentInfo(number, firstPosition, rows(attempts), rows(verdicts), firstStampMs, lastStampMs));
+        return rolled.equals(info());
+    }
+
+    SegmentInfo info() {
+        return new SegmentInfo(number, firstPosition, rows(attempts), rows(verdicts), firstStampMs, lastStampMs);
     }
 
     private static int rows(@Nullable ArchiveFile file) {

@@ -28,6 +28,13 @@ final class DayCloser {
         this.archivedThroughMs = archivedThroughMs;
     }
 
+    /** The day's part is on this disk. */
+    void close(ArchiveState.Day day) {
+        catalog.close(day);
+        copies.forgetClosedDays();
+        carried.forgetBefore(day.endSegment());
+    }
+
     void closeIfDue() {
         List<ArchivedSegment> recent = catalog.recent();
         if (writing || recent.isEmpty()) {
@@ -50,9 +57,7 @@ final class DayCloser {
                     .orStop(context.loop()
                             .background(() -> ArchiveState.Day.write(context.files(), period, segments, carriedFiles))
                             .thenAccept(day -> {
-                                catalog.close(day);
-                                copies.forgetClosedDays();
-                                carried.forgetBefore(day.endSegment());
+                                close(day);
                                 writing = false;
                                 closeIfDue();
                             }));

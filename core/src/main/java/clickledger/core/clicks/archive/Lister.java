@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.replica.Compute;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.TermScope;
@@ -24,6 +25,9 @@ final class Lister {
     private static final long FIRST_TIMEOUT_MS = 8_000;
     private static final long LONGEST_TIMEOUT_MS = 120_000;
     private static final int TRIES_PER_WARNING = 20;
+
+    /** If the replicas that compute fail at a segment for this long, the others must help. */
+    private static final long HELP_AFTER_MS = 4000;
 
     private final ReplicaContext context;
     private final Catalog catalog;
@@ -50,7 +54,7 @@ final class Lister {
         }
         nextToStart = Math.max(nextToStart, catalog.listedCount());
         while (nextToStart < Math.min(catalog.rolledCount(), catalog.listedCount() + SEGMENTS_AT_ONCE)) {
-            replicate(nextToStart++, 0);
+            replicate(nextToStart++, 0, context.loop().elapsedMs());
         }
         onMajority.headMap(catalog.listedCount()).clear();
         if (!proposing && onMajority.containsKey(catalog.listedCount())) {
@@ -58,8 +62,13 @@ final class Lister {
         }
     }
 
-    private void replicate(long number, int tries) {
+    private void replicate(long number, int tries, long sinceMs) {
         if (number < catalog.listedCount()) {
+            return;
+        }
+        if (awaitsChecker()) {
+            term.schedule(
+                    RETRY_MS, () -> replicate(number, tries, context.loop().elapsedMs()));
             return;
         }
         int writer = writer(tries);
@@ -69,7 +78,7 @@ final class Lister {
                         context.shards()
                                 .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
                                 .thenCompose(segment -> spread(segment, writer, timeoutMs)
-                                        .thenCompose(copiers -> check(segment, writer, copiers, timeoutMs))),
+                                        .thenCompose(checker -> check(segment, writer, checker, timeoutMs))),
                         (segment, failure) -> {
                             if (failure == null) {
                                 onMajority.put(number, segment);
@@ -80,45 +89,72 @@ final class Lister {
                                 LOG.warn(
                                         "{} can't archive segment {}: {}", context.shard(), number, failure.toString());
                             }
-                            term.schedule(RETRY_MS, () -> replicate(number, tries + 1));
+                            if (Refusal.of(failure).code() == Refusal.Code.INVALID
+                                    || context.loop().elapsedMs() - sinceMs >= HELP_AFTER_MS) {
+                                Compute.askAllThatStore(context.shards(), context.shard());
+                            }
+                            term.schedule(RETRY_MS, () -> replicate(number, tries + 1, sinceMs));
                         });
+    }
+
+    /** Whether all the other replicas that serve have yet to warm. Each try would write the files again in vain. */
+    private boolean awaitsChecker() {
+        return context.shards().computingNodes(context.shard()).stream().allMatch(node -> node == context.node())
+                && context.shards().storingNodes(context.shard()).stream()
+                        .anyMatch(node ->
+                                node != context.node() && context.voters().contains(node));
     }
 
     /** The leader writes, since its lookups then find the file in its page cache. If it fails, the others take turns. */
     private int writer(int tries) {
-        List<Integer> serving = context.shards().servingNodes(context.shard());
-        List<Integer> able = context.voters().stream().filter(serving::contains).toList();
+        List<Integer> computing = context.shards().computingNodes(context.shard());
+        List<Integer> able =
+                context.voters().stream().filter(computing::contains).toList();
         return tries == 0 || able.isEmpty()
                 ? context.node()
                 : able.get((able.indexOf(context.node()) + tries) % able.size());
     }
 
-    /** Gives the nodes that have copied the files once a majority holds them, and fails once every voter has answered without one. */
-    private CompletableFuture<List<Integer>> spread(ArchivedSegment segment, int writer, long timeoutMs) {
+    /** Gives the node that is to check the files, once it and a majority hold them. Fails once every voter has answered without that. */
+    private CompletableFuture<Integer> spread(ArchivedSegment segment, int writer, long timeoutMs) {
         CopySegment copy = new CopySegment(segment, writer);
-        return Majority.of(
-                        context,
-                        node -> node == writer
-                                ? CompletableFuture.completedFuture(segment)
-                                : context.shards().callReplica(node, context.shard(), copy, timeoutMs))
-                .thenApply(holders ->
-                        holders.stream().filter(node -> node != writer).toList());
+        CompletableFuture<Integer> checker = new CompletableFuture<>();
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        CompletableFuture<List<Integer>> majority = Majority.of(context, node -> {
+            if (node == writer) {
+                return CompletableFuture.completedFuture(segment);
+            }
+            copies.add(context.shards()
+                    .callReplica(node, context.shard(), copy, timeoutMs)
+                    .thenApply(_ -> canCheck(node) && checker.complete(node)));
+            return copies.getLast();
+        });
+        context.loop()
+                .whenDone(
+                        CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new)),
+                        (_, _) -> checker.completeExceptionally(new Refusal(
+                                Refusal.Code.UNAVAILABLE, "no replica that could check the files has copied them")));
+        return majority.thenCompose(
+                holders -> holders.equals(List.of(writer)) ? CompletableFuture.completedFuture(writer) : checker);
+    }
+
+    private boolean canCheck(int node) {
+        return !context.shards().storingNodes(context.shard()).contains(node);
     }
 
     /** Only a sole voter checks its own files. But a writer whose files are rejected looks at them too, to mend itself. */
-    private CompletableFuture<ArchivedSegment> check(
-            ArchivedSegment segment, int writer, List<Integer> copiers, long timeoutMs) {
+    private CompletableFuture<ArchivedSegment> check(ArchivedSegment segment, int writer, int checker, long timeoutMs) {
         IntFunction<CompletableFuture<ArchivedSegment>> ask =
                 node -> context.shards().callReplica(node, context.shard(), new CheckSegment(segment), timeoutMs);
-        if (copiers.isEmpty()) {
+        if (checker == writer) {
             return ask.apply(writer);
         }
         CompletableFuture<ArchivedSegment> checked = new CompletableFuture<>();
-        context.loop().whenDone(ask.apply(copiers.getFirst()), (sound, failure) -> {
+        context.loop().whenDone(ask.apply(checker), (sound, failure) -> {
             var _ = failure == null ? checked.complete(sound) : checked.completeExceptionally(failure);
         });
         List<Integer> others = context.voters().stream()
-                .filter(node -> node != writer && !node.equals(copiers.getFirst()))
+                .filter(node -> node != writer && node != checker && canCheck(node))
                 .toList();
         for (int turn = 0; turn < others.size(); turn++) {
             int node = others.get(turn);

@@ -254,6 +254,15 @@ final class LocalCopies implements ArchivedRows {
         return held.containsKey(segment) || segment < catalog.days().endSegment();
     }
 
+    /** For any thread. */
+    boolean holdsListed(FileRef file) {
+        long number = ArchiveNames.segmentOf(file.name()).orElseThrow();
+        ArchivedSegment segment = held.get(number);
+        return segment == null
+                ? number < catalog.days().endSegment()
+                : refs(segment).anyMatch(file::equals);
+    }
+
     @Override
     public boolean holds(long segment) {
         return written.containsKey(segment) || holdsListed(segment);

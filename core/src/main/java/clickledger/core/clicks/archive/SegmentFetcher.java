@@ -54,7 +54,7 @@ final class SegmentFetcher {
             return CompletableFuture.completedFuture(segment);
         }
         if (peers.isEmpty()) {
-            return copies.write(segment.number());
+            return CompletableFuture.completedFuture(segment.number()).thenCompose(copies::write);
         }
         return copies.copy(segment, peers.getFirst())
                 .handle((_, _) -> peers.subList(1, peers.size()))

@@ -25,7 +25,9 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.replica.StoringReplica;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,11 @@ public final class LedgerReplica implements Replica {
             @Override
             public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
                 return LedgerCheckpoint.digests(checkpoint);
+            }
+
+            @Override
+            public Optional<StoringReplica.Opener> storing(ShardId shard) {
+                return Optional.of(StoringLedger::new);
             }
         };
     }

@@ -77,9 +77,17 @@ public record Health(
         }
     }
 
+    /** The nodes whose replicas apply the log, are about to, or only store it. */
+    record Duties(List<Integer> computing, List<Integer> warming, List<Integer> storing) {
+        static Duties of(ShardView view) {
+            return new Duties(view.computing(), view.warming(), view.storing());
+        }
+    }
+
     record ClickShard(
             String shard,
             @Nullable Integer leader,
+            @JsonUnwrapped Duties duties,
             @Nullable ClickFigures figures) {}
 
     record ClickFigures(
@@ -106,6 +114,7 @@ public record Health(
     record LedgerShard(
             String shard,
             @Nullable Integer leader,
+            @JsonUnwrapped Duties duties,
             @Nullable LedgerFigures figures) {}
 
     record LedgerFigures(
@@ -192,17 +201,18 @@ public record Health(
 
     private static ClickShard clickShard(ShardId shard, Survey survey) {
         ClickShardStatus status = survey.details().clicks().get(shard);
+        ShardView view = ShardView.of(shard, survey.progress().nodes());
         return new ClickShard(
-                shard.toString(),
-                ShardView.of(shard, survey.progress().nodes()).leader(),
-                status == null ? null : ClickFigures.of(status));
+                shard.toString(), view.leader(), Duties.of(view), status == null ? null : ClickFigures.of(status));
     }
 
     private static LedgerShard ledgerShard(ShardId shard, Survey.Progress progress) {
         CountReads.Status status = progress.ledgers().get(shard);
+        ShardView view = ShardView.of(shard, progress.nodes());
         return new LedgerShard(
                 shard.toString(),
-                ShardView.of(shard, progress.nodes()).leader(),
+                view.leader(),
+                Duties.of(view),
                 status == null ? null : LedgerFigures.of(status, progress.nowMs()));
     }
 

@@ -11,14 +11,23 @@ import org.jspecify.annotations.Nullable;
  * One shard's replicas by node id, from heartbeats. The leader and the voters are those of the highest term.
  *
  * @param present those that serve, or whose own log names them as voters. After a restart, none serves without a leader
+ * @param computing those that serve and apply the log. The others that serve only store it, or are {@code warming}
  */
-public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Integer> serving, List<Integer> present) {
+public record ShardView(
+        @Nullable Integer leader,
+        List<Integer> voters,
+        List<Integer> serving,
+        List<Integer> present,
+        List<Integer> computing,
+        List<Integer> warming) {
     public static ShardView of(ShardId shard, List<NodeView> nodes) {
         Integer leader = null;
         long term = -1;
         List<Integer> voters = List.of();
         List<Integer> serving = new ArrayList<>();
         List<Integer> present = new ArrayList<>();
+        List<Integer> computing = new ArrayList<>();
+        List<Integer> warming = new ArrayList<>();
         for (NodeView view : nodes) {
             for (ReplicaReport replica : view.replicas()) {
                 if (!replica.shard().equals(shard)) {
@@ -26,6 +35,11 @@ public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Int
                 }
                 if (replica.serving()) {
                     serving.add(view.member().id());
+                }
+                if (replica.computes()) {
+                    computing.add(view.member().id());
+                } else if (replica.warming()) {
+                    warming.add(view.member().id());
                 }
                 if (replica.serving() || replica.voters().contains(view.member().id())) {
                     present.add(view.member().id());
@@ -37,7 +51,13 @@ public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Int
                 }
             }
         }
-        return new ShardView(leader, voters, serving, present);
+        return new ShardView(leader, voters, serving, present, computing, warming);
+    }
+
+    List<Integer> storing() {
+        return serving.stream()
+                .filter(node -> !computing.contains(node) && !warming.contains(node))
+                .toList();
     }
 
     public int servingVoters() {

@@ -3,8 +3,10 @@ package clickledger.server.admin.metrics;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.host.Doubts;
+import clickledger.cluster.host.DutyCounts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.time.ClockStatus;
@@ -61,6 +63,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new Doubts.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::doubts));
+        asked.add(node.shards()
+                .callNode(node.self(), new DutyCounts.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::duties));
         if (!node.spec().manualClock()) {
             asked.add(node.shards()
                     .callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS)
@@ -129,6 +134,14 @@ final class ClusterMetrics {
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }
+    }
+
+    private void duties(DutyCounts.Report report) {
+        Labels none = Labels.EMPTY;
+        samples.counter("replica_warm_ups", "Storing replicas that began to compute.", none, report.warmUps());
+        samples.counter(
+                "copied_checkpoints", "Checkpoints that storing replicas took over.", none, report.checkpoints());
+        samples.counter("copied_checkpoint_bytes", "Their files, without the archive.", none, report.copiedBytes());
     }
 
     private void doubts(Doubts.Report report) {
@@ -207,7 +220,9 @@ final class ClusterMetrics {
         samples.gauge("replica_leading", "Whether it leads its shard.", shard, flag(replica.leading()));
         samples.gauge("replica_term", "Its Raft term, which rises with each election.", shard, replica.term());
         samples.gauge("replica_applied_index", "Its last applied log entry.", shard, replica.appliedIndex());
-        if (id.kind() != ShardId.Kind.CLICK && !replica.leading()) {
+        samples.gauge(
+                "replica_computing", "0 while it only stores the log, or warms.", shard, flag(replica.computes()));
+        if (replica.duty() != Duty.COMPUTING || (id.kind() != ShardId.Kind.CLICK && !replica.leading())) {
             return CompletableFuture.completedFuture(samples);
         }
         return switch (id.kind()) {
