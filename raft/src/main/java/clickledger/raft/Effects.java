@@ -26,6 +26,11 @@ public interface Effects {
         return 0;
     }
 
+    /** How much sooner than usual to give up on a silent leader, because messages come promptly. Safety doesn't rest on it. */
+    default int hasteTicks() {
+        return 0;
+    }
+
     /** Its turn to stand for a silent leader, given that by its place among the voters. Safety doesn't rest on it. */
     default int turn(int byPlace) {
         return byPlace;

@@ -26,7 +26,7 @@ final class ElectionTimer {
         int place = ring.indexOf(self);
         int leaderPlace = leader == null ? -1 : ring.indexOf(leader);
         int turn = place < 0 ? ring.size() : Math.floorMod(place - leaderPlace - 1, ring.size());
-        ticksLeft = tuning.electionTicks() + effects.turn(turn) * tuning.turnTicks();
+        ticksLeft = tuning.electionTicks() - effects.hasteTicks() + effects.turn(turn) * tuning.turnTicks();
     }
 
     /** The wait is random, so that two members that have split a vote don't do so again. */

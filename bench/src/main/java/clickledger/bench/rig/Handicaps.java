@@ -1,5 +1,6 @@
 package clickledger.bench.rig;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -16,13 +17,14 @@ final class Handicaps {
     /** Tracing also adds some microseconds to each other system call. */
     static void delayEachSyncBy50Ms(ProcessHandle node) {
         String calls = "fsync,fdatasync";
-        start(
-                "strace",
-                "-qqfo/dev/null",
-                "--trace=" + calls,
-                "--inject=" + calls + ":delay_exit=50ms",
-                "-p",
-                pid(node));
+        Process tracer = start("strace", "-fo/dev/null", "--quiet=exit", "--trace=" + calls, "--inject=" + calls + ":delay_exit=50ms", "-p", pid(node));
+        BufferedReader said = tracer.errorReader();
+        String first = said.lines().findFirst().orElse("strace has ended");
+        if (!first.contains(" attached")) {
+            throw new IllegalStateException(first);
+        }
+        // It names each new thread, and would stop with a full pipe.
+        Thread.startVirtualThread(() -> said.lines().forEach(_ -> {}));
     }
 
     /** It keeps only the last of its cores, and shares that with busy loops. */
@@ -38,11 +40,9 @@ final class Handicaps {
         return Long.toString(node.pid());
     }
 
-    private static void start(String... command) {
+    private static Process start(String... command) {
         try {
-            new ProcessBuilder(command)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
+            return new ProcessBuilder(command).start();
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

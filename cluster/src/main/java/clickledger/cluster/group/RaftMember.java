@@ -1,5 +1,6 @@
 package clickledger.cluster.group;
 
+import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
@@ -44,9 +45,14 @@ public final class RaftMember {
     private static final int MAX_DEFERRED_APPENDS = 1024;
 
     /** So many heartbeats take longer than a new leader needs to find where the logs agree. */
-    private static final int ESTRANGED_HEARTBEATS = 3;
+    private static final int ESTRANGED_HEARTBEATS = 5;
 
     private static final int MAX_TERM_STEP = 1000;
+
+    /** The silence after which the first follower stands: on a quiet network, and on a noisy one. */
+    private static final int LEAST_SILENT_TICKS = 8;
+
+    private static final int MOST_SILENT_TICKS = 16;
 
     private final ShardId shard;
     private final RaftLog disk;
@@ -74,6 +80,7 @@ public final class RaftMember {
     private Fitness fitness = new Fitness(false, false, false, false);
     private long maxBacklogBytes = Long.MAX_VALUE;
     private long distanceMs;
+    private int silentTicks = MOST_SILENT_TICKS;
     private IntUnaryOperator turns = IntUnaryOperator.identity();
     private long fedIndex = -1;
     private long releasedIndex;
@@ -313,6 +320,12 @@ public final class RaftMember {
         turns = byPlace;
     }
 
+    /** How late a sound leader's heartbeat may be. It is given twice that. */
+    public void setNoise(long lateMs) {
+        silentTicks = Math.clamp(
+                RaftNetwork.HEARTBEAT_TICKS + 2 * lateMs / RaftNetwork.TICK_MS, LEAST_SILENT_TICKS, MOST_SILENT_TICKS);
+    }
+
     public void fail(Throwable cause) {
         if (!stopped) {
             stop();
@@ -325,9 +338,9 @@ public final class RaftMember {
         return disk.close();
     }
 
-    /** In ticks of 20 ms: followers stand after 320 ms of silence, 40 ms apart, and a leader gives up after 600 ms. */
+    /** In ticks of 20 ms: followers stand 40 ms apart, and a leader gives up after 600 ms. */
     private static Tuning tuning(long memoryBytes) {
-        return new Tuning(16, 2, 12, 30, 10, Math.min(1 << 20, memoryBytes), Math.min(32 << 20, memoryBytes));
+        return new Tuning(MOST_SILENT_TICKS, 2, LEAST_SILENT_TICKS - 1, 30, 10, Math.min(1 << 20, memoryBytes), Math.min(32 << 20, memoryBytes));
     }
 
     static List<Integer> nodesOf(Voters voters) {
@@ -540,7 +553,12 @@ public final class RaftMember {
 
         @Override
         public int turn(int byPlace) {
-            return turns.applyAsInt(byPlace);
+            return turns.applyAsInt(byPlace) + (fitness.avoided() ? Tolerance.MAX_REPLICAS : 0);
+        }
+
+        @Override
+        public int hasteTicks() {
+            return MOST_SILENT_TICKS - silentTicks;
         }
 
         @Override

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNetwork {
     static final long TICK_MS = 20;
-    private static final int HEARTBEAT_TICKS = 5;
+    static final int HEARTBEAT_TICKS = 3;
 
     /** Long enough for the log that runs to have elected a leader, if it could. */
     private static final long LEADERLESS_MS = 3000;

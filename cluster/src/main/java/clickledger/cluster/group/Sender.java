@@ -45,25 +45,20 @@ final class Sender {
         if (whole != null) {
             post(node, letter, whole);
         } else {
-            queue = new ArrayDeque<>(List.of(letter));
-            reading.put(node, queue);
-            readNext(node, queue);
+            read(node, letter, append);
         }
     }
 
-    private void readNext(int node, ArrayDeque<RaftEnvelope> queue) {
-        RaftEnvelope letter = queue.poll();
-        if (letter == null) {
-            reading.remove(node);
-            return;
-        }
-        Message.Append append = (Message.Append) letter.message();
+    private void read(int node, RaftEnvelope letter, Message.Append append) {
+        ArrayDeque<RaftEnvelope> waiting = new ArrayDeque<>();
+        reading.put(node, waiting);
         Futures.whenDone(loop.blocking(() -> Optional.ofNullable(pinned(append, Sender::load))), (whole, failure) -> {
+            reading.remove(node);
             if (failure == null && whole.isPresent()) {
                 post(node, letter, whole.orElseThrow());
-                readNext(node, queue);
+                // Those that need no read leave at once. Probes could otherwise come faster than they go.
+                waiting.forEach(next -> send(node, next));
             } else {
-                reading.remove(node);
                 onUnreadable.accept(append);
             }
         });

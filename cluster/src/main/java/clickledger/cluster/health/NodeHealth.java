@@ -90,6 +90,11 @@ public final class NodeHealth {
         return wish != null;
     }
 
+    /** How late a sound leader's message may be, by what the network and the machines have lately been like. */
+    public long noiseMs() {
+        return probes.noiseMs().orElse(Integer.MAX_VALUE);
+    }
+
     /** What makes the replica useless as a leader, or has a moment ago. */
     public @Nullable String stall(ShardId shard) {
         return stalls.of(shard);

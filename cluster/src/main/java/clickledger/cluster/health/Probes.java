@@ -1,5 +1,7 @@
 package clickledger.cluster.health;
 
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Transport;
@@ -31,6 +33,12 @@ final class Probes {
 
     private static final long HURRY_MS = 2000;
 
+    /** For each round. It halves a peak in 7 s. */
+    private static final double FADING = 0.95;
+
+    /** A new link counts as noisy. */
+    private static final long FIRST_PEAK_MS = 200;
+
     private final NodeLoop loop;
     private final Transport transport;
     private final AvoidedNodes avoided;
@@ -40,15 +48,16 @@ final class Probes {
 
     /** The sender's last round, as in {@link Slowness.Witness}. It is answered with the receiver's. */
     @Format(value = "health.probe", since = 3)
-    record Probe(long worstMs, long usualMs, long diskMs) implements Request<Probe>, Packed {
+    record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs) implements Request<Probe>, Packed {
         Probe(Packed.In in) {
-            this(in.fields().readSigned(), in.fields().readSigned(), in.fields().readSigned());
+            this(in.fields().readSigned(), in.fields().readSigned(), in.fields().readSigned(), in.fields().readSigned());
         }
 
         @Override
         public void pack(Packed.Out out) {
             out.fields().writeSigned(worstMs);
             out.fields().writeSigned(usualMs);
+            out.fields().writeSigned(usualBestMs);
             out.fields().writeSigned(diskMs);
         }
 
@@ -69,7 +78,12 @@ final class Probes {
 
         // Of the last one.
         long lastWorstMs;
+        long lastBestMs;
         long usualMs = UNKNOWN;
+        long usualBestMs;
+
+        /** The longest answered round trip, which fades. */
+        double peakMs = FIRST_PEAK_MS;
 
         @Nullable
         Probe heard;
@@ -114,6 +128,7 @@ final class Probes {
         ownDiskMs = diskMs;
         for (Link link : links.values()) {
             link.lastWorstMs = Math.max(link.worstMs, link.awaitsAnswer ? nowMs - link.sentMs : 0);
+            link.lastBestMs = Math.min(link.bestMs, link.lastWorstMs);
             link.heard = nowMs - link.heardMs > TIMEOUT_MS ? null : link.heard;
         }
         List<Slowness.Witness> witnesses = links.values().stream()
@@ -121,22 +136,33 @@ final class Probes {
                     Probe word = link.heard;
                     if (word != null && word.usualMs() != UNKNOWN && !isSlow(link)) {
                         all.accept(new Slowness.Witness(
-                                link.lastWorstEitherWayMs(), link.bestMs, word.usualMs(), word.diskMs()));
+                                link.lastWorstEitherWayMs(), link.lastBestMs, word.usualMs(), word.usualBestMs(), word.diskMs()));
                     }
                 })
                 .toList();
         for (Link link : links.values()) {
-            link.usualMs = usualMsBeside(link);
+            link.usualMs = middlingBeside(link, Link::lastWorstEitherWayMs);
+            link.usualBestMs = middlingBeside(link, other -> other.lastBestMs);
+            link.peakMs *= FADING;
             link.worstMs = 0;
             link.bestMs = TIMEOUT_MS;
         }
         return witnesses;
     }
 
-    private long usualMsBeside(Link judged) {
+    /** The longest recent round trip of a middling link, if there is any link. */
+    OptionalLong noiseMs() {
+        return links.values().stream()
+                .mapToLong(link -> Math.round(link.peakMs))
+                .sorted()
+                .skip(Math.max(0, links.size() - 1) / 2)
+                .findFirst();
+    }
+
+    private long middlingBeside(Link judged, ToLongFunction<Link> time) {
         long[] others = links.values().stream()
                 .filter(link -> link.node != judged.node && !isSlow(link))
-                .mapToLong(Link::lastWorstEitherWayMs)
+                .mapToLong(time)
                 .sorted()
                 .toArray();
         return others.length == 0 ? UNKNOWN : others[others.length / 2];
@@ -161,6 +187,7 @@ final class Probes {
             link.worstMs = Math.max(link.worstMs, tookMs);
             if (failure == null) {
                 link.bestMs = Math.min(link.bestMs, tookMs);
+                link.peakMs = Math.max(link.peakMs, tookMs);
                 hear(link, answer, tookMs);
                 if (loop.elapsedMs() < hurryUntilMs) {
                     loop.schedule(Math.max(1, HURRIED_GAP_MS - tookMs), () -> sendUnlessOvertaken(link, sentMs));
@@ -178,7 +205,7 @@ final class Probes {
     private Probe answer(int from, Probe probe) {
         Link link = links.get(from);
         if (link == null) {
-            return new Probe(0, UNKNOWN, ownDiskMs);
+            return new Probe(0, UNKNOWN, UNKNOWN, ownDiskMs);
         }
         hear(link, probe, 0);
         return wordFor(link);
@@ -187,12 +214,12 @@ final class Probes {
     private void hear(Link link, Probe word, long tookMs) {
         link.heard = word;
         link.heardMs = loop.elapsedMs();
-        if (Math.max(tookMs, word.worstMs()) - word.usualMs() >= LOST_PACKET_MS && !isSlow(link)) {
+        if (Math.max(tookMs, word.worstMs()) - word.usualBestMs() >= LOST_PACKET_MS && !isSlow(link)) {
             hurryUntilMs = link.heardMs + HURRY_MS;
         }
     }
 
     private Probe wordFor(Link link) {
-        return new Probe(link.lastWorstMs, link.usualMs, ownDiskMs);
+        return new Probe(link.lastWorstMs, link.usualMs, link.usualBestMs, ownDiskMs);
     }
 }

@@ -38,9 +38,10 @@ final class Slowness {
      * @param worstMs the longest round trip between it and this node
      * @param bestMs the shortest
      * @param usualMs the longest between it and a middling one of its other peers
+     * @param usualBestMs the shortest
      * @param diskMs how long its own disk takes
      */
-    record Witness(long worstMs, long bestMs, long usualMs, long diskMs) {}
+    record Witness(long worstMs, long bestMs, long usualMs, long usualBestMs, long diskMs) {}
 
     /**
      * All that is known of a round.
@@ -114,24 +115,29 @@ final class Slowness {
         if (round.stall() != null) {
             return new Finding(Cause.STALL, round.stall());
         }
-        if (most(all, witness -> isLate(witness.worstMs(), witness.usualMs()))) {
-            long worstMs = median(all, Witness::worstMs);
-            String times =
-                    " (it answers in up to " + worstMs + " ms, the others in " + median(all, Witness::usualMs) + ")";
-            if (FACTOR * round.pauseMs() >= worstMs) {
-                return round.overworked() ? null : new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times);
-            }
-            if (most(all, witness -> 2 * witness.bestMs() >= witness.worstMs())) {
-                return new Finding(Cause.DELAY, "its network has a delay" + times);
-            }
-            return round.overworked() ? null : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
+        // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
+        if (most(all, witness -> isLate(witness.bestMs(), witness.usualBestMs())) && round.pauseMs() < median(all, Witness::bestMs) / (round.overworked() ? FACTOR : 1)) {
+            return new Finding(Cause.DELAY, "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
         }
-        if (!round.overworked() && most(all, witness -> isLate(round.diskMs(), witness.diskMs()))) {
+        if (round.overworked()) {
+            return null;
+        }
+        if (most(all, witness -> isLate(witness.worstMs(), witness.usualMs()) || isLate(witness.bestMs(), witness.usualBestMs()))) {
+            String times = times("up to", all, Witness::worstMs, Witness::usualMs);
+            return FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
+                    ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
+                    : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
+        }
+        if (most(all, witness -> isLate(round.diskMs(), witness.diskMs()))) {
             return new Finding(
                     Cause.DISK,
                     "its disk takes " + round.diskMs() + " ms, and the others' " + median(all, Witness::diskMs));
         }
         return null;
+    }
+
+    private static String times(String bound, List<Witness> all, ToLongFunction<Witness> own, ToLongFunction<Witness> usual) {
+        return " (it answers in " + bound + " " + median(all, own) + " ms, the others in " + median(all, usual) + ")";
     }
 
     /** A slow node must do better than just short of the limit, or one that hovers there would come and go. */

@@ -103,6 +103,7 @@ final class MemberWatch {
 
     void check(@Nullable ReplicaInstance instance) {
         member.setDistance(services.peers().distanceMs());
+        member.setNoise(health.noiseMs());
         if (instance != null && !instance.hasCaughtUp()) {
             checkCaughtUp(instance);
         }

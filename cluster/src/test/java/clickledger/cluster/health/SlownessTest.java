@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SlownessTest {
     private static final long MARGIN_MS = 15;
-    private static final Witness CONTENT = new Witness(2, 1, 2, 1);
+    private static final Witness CONTENT = new Witness(2, 1, 2, 1, 1);
     private static final Round GOOD = round(CONTENT, 1, 0, false);
 
     private final Slowness slowness = new Slowness(MARGIN_MS);
@@ -38,8 +38,8 @@ class SlownessTest {
             judged.take(new Round(
                     IntStream.range(0, witnesses)
                             .mapToObj(i -> i < wrong
-                                    ? new Witness(random.nextInt(2000), random.nextInt(50), random.nextInt(5), 0)
-                                    : new Witness(2, 1, 2, 30))
+                                    ? new Witness(random.nextInt(2000), random.nextInt(50), random.nextInt(5), 0, 0)
+                                    : new Witness(2, 1, 2, 1, 30))
                             .toList(),
                     30,
                     random.nextInt(500),
@@ -57,7 +57,7 @@ class SlownessTest {
                             .mapToObj(_ -> new Witness(
                                     random.nextInt(levelMs, 3 * levelMs),
                                     levelMs,
-                                    random.nextInt(levelMs, 3 * levelMs),
+                                    random.nextInt(levelMs, 3 * levelMs), levelMs,
                                     random.nextInt(levelMs, 3 * levelMs)))
                             .toList(),
                     random.nextInt(levelMs, 3 * levelMs),
@@ -71,13 +71,13 @@ class SlownessTest {
     void aNodeThatIsLateByItsOwnWorkIsNotSlow() {
         forSeeds((random, judged) -> {
             int lateMs = random.nextInt(1000);
-            judged.take(round(new Witness(lateMs, 1, 2, 1), random.nextInt(1000), random.nextInt(lateMs + 1), true));
+            judged.take(round(new Witness(lateMs, 1, 2, 1, 1), random.nextInt(1000), random.nextInt(lateMs + 1), true));
         });
     }
 
     @Test
     void workIsNoExcuseForADelayOfTheNetwork() {
-        assertThat(msUntil(true, round(new Witness(55, 51, 2, 1), 1, 4, true))).isLessThanOrEqualTo(3000);
+        assertThat(msUntil(true, round(new Witness(90, 51, 40, 1, 1), 1, 4, true))).isLessThanOrEqualTo(3000);
     }
 
     @Test
@@ -144,9 +144,9 @@ class SlownessTest {
     private static Round bad(Cause cause) {
         return switch (cause) {
             case STALL -> new Round(List.of(), 1, 0, false, "a read hangs");
-            case PAUSES -> round(new Witness(200, 1, 2, 1), 200, 150, false);
-            case DELAY -> round(new Witness(52, 51, 2, 1), 1, 0, false);
-            case LOSS -> round(new Witness(205, 1, 2, 1), 1, 0, false);
+            case PAUSES -> round(new Witness(200, 1, 2, 1, 1), 200, 150, false);
+            case DELAY -> round(new Witness(52, 51, 2, 1, 1), 1, 0, false);
+            case LOSS -> round(new Witness(205, 1, 2, 1, 1), 1, 0, false);
             case DISK -> round(CONTENT, 40, 0, false);
         };
     }
