@@ -115,8 +115,12 @@ final class Slowness {
         if (round.stall() != null) {
             return new Finding(Cause.STALL, round.stall());
         }
+        if (all.isEmpty()) {
+            return null;
+        }
+        boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
         // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
-        if (most(all, witness -> isLate(witness.bestMs(), witness.usualBestMs())) && round.pauseMs() < median(all, Witness::bestMs) / (round.overworked() ? FACTOR : 1)) {
+        if (most(all, witness -> isLate(witness.bestMs() - (round.overworked() ? FACTOR * round.pauseMs() : 0), witness.usualBestMs())) && !pausesMore) {
             return new Finding(Cause.DELAY, "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
         }
         if (round.overworked()) {
@@ -124,7 +128,7 @@ final class Slowness {
         }
         if (most(all, witness -> isLate(witness.worstMs(), witness.usualMs()) || isLate(witness.bestMs(), witness.usualBestMs()))) {
             String times = times("up to", all, Witness::worstMs, Witness::usualMs);
-            return FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
+            return pausesMore || FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
                     ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
                     : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
         }
