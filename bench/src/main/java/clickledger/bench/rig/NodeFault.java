@@ -169,16 +169,22 @@ final class NodeFault {
         long startNs = System.nanoTime();
         try (ClickLedgerClient client =
                 ClusterOptions.of(cluster.directory()).client().open()) {
-            if (!Polling.until(AVOIDANCE_LIMIT, () -> isAvoided(client.get("/v1/status")))) {
+            if (!Polling.until(AVOIDANCE_LIMIT, () -> tellsOfAvoidance(client.get("/v1/status"), output))) {
                 output.progress("not avoided within %d s", AVOIDANCE_LIMIT.toSeconds());
                 return null;
             }
-            double seconds = (System.nanoTime() - startNs) / 1e9;
-            client.get("/v1/status").findValuesAsString("detail").forEach(why -> output.progress("avoided: %s", why));
-            return seconds;
+            return (System.nanoTime() - startNs) / 1e9;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private boolean tellsOfAvoidance(JsonNode status, Output output) {
+        boolean avoided = isAvoided(status);
+        if (avoided) {
+            status.findValuesAsString("detail").forEach(why -> output.progress("avoided: %s", why));
+        }
+        return avoided;
     }
 
     private boolean isAvoided(JsonNode status) {

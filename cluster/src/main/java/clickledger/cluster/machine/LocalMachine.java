@@ -23,7 +23,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final InstantSource wallClock;
     private final RandomGenerator random = new SecureRandom();
     private final Workers workers = Workers.create();
-    private final OwnLoad load = new OwnLoad();
+    private final OwnLoad load;
     private final EventLoopGroup peerThreads;
     private final NodeLoop loop;
     private final Guests guests;
@@ -38,6 +38,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         peerThreads = SocketLoop.group("peer", threadCount, SocketLoop::new);
         SocketLoop first = (SocketLoop) peerThreads.next();
         loop = new OnEventLoop(first, workers.blocking());
+        load = new OwnLoad(first);
         guests = Guests.of(first);
     }
 

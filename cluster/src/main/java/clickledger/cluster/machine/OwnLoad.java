@@ -4,23 +4,28 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Tells a process that is late because it has much to do from one that is kept from running. For one loop's thread. */
+/** Tells a process that is late because it has much to do from one that is kept from running. Ask it on the loop. */
 final class OwnLoad {
     private static final double FULL_SHARE = 0.75;
 
     /** More than this in collections is a sickness, and not work. */
     private static final double MAX_COLLECTING_SHARE = 0.25;
 
+    private final SocketLoop loop;
     private Reading last = new Reading(Elapsed.nowMs(), 0, 0, 0);
 
     private record Reading(long atMs, long loopMs, long processMs, long collectingMs) {}
 
-    /** Whether work has filled the calling thread, or all cores, since the last call. */
+    OwnLoad(SocketLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Whether work has filled the loop, or all cores, since the last call. */
     boolean wasFull() {
         Reading before = last;
         last = new Reading(
                 Elapsed.nowMs(),
-                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000,
+                loop.ownThreadsCpuNs() / 1_000_000,
                 ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime() / 1_000_000,
                 ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)

@@ -1,5 +1,7 @@
 package clickledger.cluster.machine;
 
+import java.util.Objects;
+import java.lang.management.ManagementFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -153,6 +155,11 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
 
     final boolean isOwnThread() {
         return Thread.currentThread().equals(own);
+    }
+
+    /** Its own thread takes all turns once they are long. The count starts again if that is replaced. */
+    final long ownThreadsCpuNs() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(Objects.requireNonNull(own).threadId());
     }
 
     final void host(Guests visitors) {
