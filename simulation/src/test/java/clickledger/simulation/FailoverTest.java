@@ -2,11 +2,11 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.cluster.host.NumberList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -28,12 +28,17 @@ class FailoverTest {
             long sinceMs = scheduler.nowMs();
             silent.pause();
             scheduler.runUntil(
-                    () -> world.nodes().stream().anyMatch(node -> node.running() && world.group(SHARD).on(node.id()).believesItLeads()),
+                    () -> world.nodes().stream()
+                            .anyMatch(node -> node.running()
+                                    && world.group(SHARD).on(node.id()).believesItLeads()),
                     5000);
             return scheduler.nowMs() - sinceMs;
         });
 
-        assertThat(gapsMs).allMatch(gapMs -> gapMs <= 1000).filteredOn(gapMs -> gapMs > 250).hasSizeLessThanOrEqualTo(6);
+        assertThat(gapsMs)
+                .allMatch(gapMs -> gapMs <= 1000)
+                .filteredOn(gapMs -> gapMs > 250)
+                .hasSizeLessThanOrEqualTo(6);
     }
 
     @ParameterizedTest

@@ -17,7 +17,14 @@ final class Handicaps {
     /** Tracing also adds some microseconds to each other system call. */
     static void delayEachSyncBy50Ms(ProcessHandle node) {
         String calls = "fsync,fdatasync";
-        Process tracer = start("strace", "-fo/dev/null", "--quiet=exit", "--trace=" + calls, "--inject=" + calls + ":delay_exit=50ms", "-p", pid(node));
+        Process tracer = start(
+                "strace",
+                "-fo/dev/null",
+                "--quiet=exit",
+                "--trace=" + calls,
+                "--inject=" + calls + ":delay_exit=50ms",
+                "-p",
+                pid(node));
         BufferedReader said = tracer.errorReader();
         String first = said.lines().findFirst().orElse("strace has ended");
         if (!first.contains(" attached")) {

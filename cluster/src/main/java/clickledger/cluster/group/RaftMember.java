@@ -340,7 +340,14 @@ public final class RaftMember {
 
     /** In ticks of 20 ms: followers stand 40 ms apart, and a leader gives up after 600 ms. */
     private static Tuning tuning(long memoryBytes) {
-        return new Tuning(MOST_SILENT_TICKS, 2, LEAST_SILENT_TICKS - 1, 30, 10, Math.min(1 << 20, memoryBytes), Math.min(32 << 20, memoryBytes));
+        return new Tuning(
+                MOST_SILENT_TICKS,
+                2,
+                LEAST_SILENT_TICKS - 1,
+                30,
+                10,
+                Math.min(1 << 20, memoryBytes),
+                Math.min(32 << 20, memoryBytes));
     }
 
     static List<Integer> nodesOf(Voters voters) {

@@ -1,7 +1,5 @@
 package clickledger.cluster.health;
 
-import java.util.OptionalLong;
-import java.util.function.ToLongFunction;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Transport;
@@ -11,8 +9,10 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,11 @@ final class Probes {
     @Format(value = "health.probe", since = 3)
     record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs) implements Request<Probe>, Packed {
         Probe(Packed.In in) {
-            this(in.fields().readSigned(), in.fields().readSigned(), in.fields().readSigned(), in.fields().readSigned());
+            this(
+                    in.fields().readSigned(),
+                    in.fields().readSigned(),
+                    in.fields().readSigned(),
+                    in.fields().readSigned());
         }
 
         @Override
@@ -136,7 +140,11 @@ final class Probes {
                     Probe word = link.heard;
                     if (word != null && word.usualMs() != UNKNOWN && !isSlow(link)) {
                         all.accept(new Slowness.Witness(
-                                link.lastWorstEitherWayMs(), link.lastBestMs, word.usualMs(), word.usualBestMs(), word.diskMs()));
+                                link.lastWorstEitherWayMs(),
+                                link.lastBestMs,
+                                word.usualMs(),
+                                word.usualBestMs(),
+                                word.diskMs()));
                     }
                 })
                 .toList();
@@ -187,7 +195,7 @@ final class Probes {
             link.worstMs = Math.max(link.worstMs, tookMs);
             if (failure == null) {
                 link.bestMs = Math.min(link.bestMs, tookMs);
-                link.peakMs = Math.max(link.peakMs, tookMs);
+                link.peakMs = Math.max(link.peakMs, (double) tookMs);
                 hear(link, answer, tookMs);
                 if (loop.elapsedMs() < hurryUntilMs) {
                     loop.schedule(Math.max(1, HURRIED_GAP_MS - tookMs), () -> sendUnlessOvertaken(link, sentMs));

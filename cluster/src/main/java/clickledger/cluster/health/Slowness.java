@@ -120,13 +120,23 @@ final class Slowness {
         }
         boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
         // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
-        if (most(all, witness -> isLate(witness.bestMs() - (round.overworked() ? FACTOR * round.pauseMs() : 0), witness.usualBestMs())) && !pausesMore) {
-            return new Finding(Cause.DELAY, "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
+        if (most(
+                        all,
+                        witness -> isLate(
+                                witness.bestMs() - (round.overworked() ? FACTOR * round.pauseMs() : 0),
+                                witness.usualBestMs()))
+                && !pausesMore) {
+            return new Finding(
+                    Cause.DELAY,
+                    "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
         }
         if (round.overworked()) {
             return null;
         }
-        if (most(all, witness -> isLate(witness.worstMs(), witness.usualMs()) || isLate(witness.bestMs(), witness.usualBestMs()))) {
+        if (most(
+                all,
+                witness -> isLate(witness.worstMs(), witness.usualMs())
+                        || isLate(witness.bestMs(), witness.usualBestMs()))) {
             String times = times("up to", all, Witness::worstMs, Witness::usualMs);
             return pausesMore || FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
                     ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
@@ -140,7 +150,8 @@ final class Slowness {
         return null;
     }
 
-    private static String times(String bound, List<Witness> all, ToLongFunction<Witness> own, ToLongFunction<Witness> usual) {
+    private static String times(
+            String bound, List<Witness> all, ToLongFunction<Witness> own, ToLongFunction<Witness> usual) {
         return " (it answers in " + bound + " " + median(all, own) + " ms, the others in " + median(all, usual) + ")";
     }
 

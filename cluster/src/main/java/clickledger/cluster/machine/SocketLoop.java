@@ -1,7 +1,5 @@
 package clickledger.cluster.machine;
 
-import java.util.Objects;
-import java.lang.management.ManagementFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -20,7 +18,9 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -159,7 +159,8 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
 
     /** Its own thread takes all turns once they are long. The count starts again if that is replaced. */
     final long ownThreadsCpuNs() {
-        return ManagementFactory.getThreadMXBean().getThreadCpuTime(Objects.requireNonNull(own).threadId());
+        return ManagementFactory.getThreadMXBean()
+                .getThreadCpuTime(Objects.requireNonNull(own).threadId());
     }
 
     final void host(Guests visitors) {

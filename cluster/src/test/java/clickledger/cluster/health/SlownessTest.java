@@ -57,7 +57,8 @@ class SlownessTest {
                             .mapToObj(_ -> new Witness(
                                     random.nextInt(levelMs, 3 * levelMs),
                                     levelMs,
-                                    random.nextInt(levelMs, 3 * levelMs), levelMs,
+                                    random.nextInt(levelMs, 3 * levelMs),
+                                    levelMs,
                                     random.nextInt(levelMs, 3 * levelMs)))
                             .toList(),
                     random.nextInt(levelMs, 3 * levelMs),
@@ -77,7 +78,8 @@ class SlownessTest {
 
     @Test
     void workIsNoExcuseForADelayOfTheNetwork() {
-        assertThat(msUntil(true, round(new Witness(90, 51, 40, 1, 1), 1, 4, true))).isLessThanOrEqualTo(3000);
+        assertThat(msUntil(true, round(new Witness(90, 51, 40, 1, 1), 1, 4, true)))
+                .isLessThanOrEqualTo(3000);
     }
 
     @Test
