@@ -51,6 +51,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
     @Nullable
     String cores;
 
+    @Option(names = "--divide-cores", description = "Give each node its own share of --cores, as on separate machines.")
+    boolean divideCores;
+
     @Option(names = "--generator-cores", paramLabel = "LIST", description = "The generator's cores (all).")
     @Nullable
     String generatorCores;
@@ -94,6 +97,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (divideCores && (cores == null || !cores.matches("\\d{1,5}(-\\d{1,5})?(,\\d{1,5}(-\\d{1,5})?)*"))) {
+            throw new IllegalArgumentException("--divide-cores needs --cores, such as 0-19");
+        }
         if (existing.given()) {
             if (fault.kind != null || dayEnd.after != null || cores != null || tls || !creation.settings.isEmpty()) {
                 throw new IllegalArgumentException(
@@ -121,6 +127,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         dayEnd.arrange(creation.settings);
         LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
         try (ScratchCluster scratch = new ScratchCluster(scratchOptions, shape, launch())) {
+            if (divideCores) {
+                scratch.divide(Objects.requireNonNull(cores));
+            }
             fault.prepare(scratch);
             LocalCluster cluster = scratch.start();
             output.progress("started %d nodes in %s", nodes, cluster.directory());
@@ -140,8 +149,14 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
     }
 
     private void compareAges() throws IOException {
-        if (fault.kind != null || dayEnd.after != null || tls || scratchOptions.keep || creation.manualClock != null) {
-            throw new IllegalArgumentException("aged takes no --fault, --seal-after, --tls, --keep or --manual-clock");
+        if (fault.kind != null
+                || dayEnd.after != null
+                || tls
+                || divideCores
+                || scratchOptions.keep
+                || creation.manualClock != null) {
+            throw new IllegalArgumentException(
+                    "aged takes no --fault, --seal-after, --tls, --divide-cores, --keep or --manual-clock");
         }
         if (days < 1) {
             throw new IllegalArgumentException("--days must be at least 1");

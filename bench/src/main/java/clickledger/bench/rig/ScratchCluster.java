@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -64,10 +65,29 @@ final class ScratchCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** From now on each node has an equal share of these cores to itself. They are written as for {@code taskset}. */
+    void divide(String cores) {
+        List<String> each = Stream.of(cores.split(",", -1))
+                .map(range -> range.split("-", 2))
+                .flatMapToInt(ends ->
+                        IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+                .mapToObj(Integer::toString)
+                .toList();
+        int share = each.size() / cluster.nodes().size();
+        if (share == 0) {
+            throw new IllegalArgumentException("--divide-cores needs a core for each node");
+        }
+        for (LocalNode node : cluster.nodes()) {
+            ownLaunches.put(
+                    node.id(),
+                    launch.onCores(String.join(",", each.subList((node.id() - 1) * share, node.id() * share))));
+        }
+    }
+
     /** From now on that node is started by this command, which must replace itself with the rest. */
     void launchUnder(int id, List<String> command) {
-        List<String> prefix =
-                Stream.concat(command.stream(), launch.prefix().stream()).toList();
+        List<String> prefix = Stream.concat(command.stream(), ownLaunches.getOrDefault(id, launch).prefix().stream())
+                .toList();
         ownLaunches.put(id, new Launch(prefix, launch.jvmOptions(), launch.mainClass()));
     }
 
