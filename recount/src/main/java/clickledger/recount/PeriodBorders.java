@@ -18,7 +18,7 @@ public record PeriodBorders(long startMs, long endMs, long graceMs) {
     }
 
     /** The recount reads the segments with stamps from here on whole, to find the period's duplicates. */
-    long wholeFromMs() {
+    public long wholeFromMs() {
         return firstStampMs() - HORIZON_MS;
     }
 

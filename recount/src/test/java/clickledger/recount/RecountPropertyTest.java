@@ -5,6 +5,7 @@ import static clickledger.recount.Model.HORIZON_MS;
 import static clickledger.recount.Model.LEAD_MS;
 import static clickledger.recount.Model.REACH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.recount.Model.Sums;
 import clickledger.recount.PeriodRecount.Window;
@@ -95,6 +96,43 @@ class RecountPropertyTest {
             assertBills(recount, model.windows(period), borders);
             ManualSql.assertFollows(
                     model, period, borders, folder, recount.filesRead().keySet());
+        }
+    }
+
+    /** A child is born, and gives birth in turn, at the very stamps of rows. Each simpler rule must give another result. */
+    @ParameterizedTest
+    @MethodSource("seedsOfLookups")
+    void shardsThatHandIdsOverAddUpToOne(int seed) throws IOException {
+        LocalDate period = period(seed);
+        PeriodBorders borders = borders(seed);
+        List<Row> log = log(seed, 1500);
+        Model model = new Model(log, NEW_YORK, borders.graceMs());
+        long[] stampsMs = log.stream()
+                .mapToLong(Row::stampMs)
+                .filter(stampMs -> stampMs >= borders.startMs() && stampMs < borders.cutMs())
+                .distinct()
+                .toArray();
+        GrownArchives grown =
+                new GrownArchives(log, folder, stampsMs[stampsMs.length / 3], stampsMs[2 * stampsMs.length / 3]);
+
+        GrownArchives.Outcome right = grown.recount(borders, shard -> shard);
+
+        assertThat(right.counts()).isEqualTo(model.counts(period));
+        assertThat(right.windows()).isEqualTo(model.windows(period));
+        ManualSql.assertFollows(model, period, borders, folder, right.files());
+        if (seed == 0) {
+            assertThat(grown.recount(borders, GrownArchives.Shard::countingInheritedRows)
+                            .windows())
+                    .isNotEqualTo(right.windows());
+            assertThat(grown.recount(borders, GrownArchives.Shard::withoutInheritedRows)
+                            .windows())
+                    .isNotEqualTo(right.windows());
+            assertThat(grown.recount(borders, GrownArchives.Shard::reportingAllUnmatched)
+                            .counts()
+                            .unmatchedVerdicts())
+                    .isGreaterThan(right.counts().unmatchedVerdicts());
+            assertThatThrownBy(() -> grown.recount(borders, GrownArchives.Shard::fencedAtItsLastRow))
+                    .hasMessageContaining("on both sides of the hand-over");
         }
     }
 

@@ -17,9 +17,17 @@ final class TestArchive {
     private TestArchive() {}
 
     static List<SegmentFiles> write(List<Row> log, Path folder, IntSupplier segmentRows) {
-        List<SegmentFiles> segments = new ArrayList<>();
+        return write(List.of(), "", log, folder, segmentRows);
+    }
+
+    /** Goes on behind the segments that hold the log's start. The new files' names end with the tag. */
+    static List<SegmentFiles> write(
+            List<SegmentFiles> before, String tag, List<Row> log, Path folder, IntSupplier segmentRows) {
+        List<SegmentFiles> segments = new ArrayList<>(before);
         try (Database database = new Database(LIMITS, folder.resolve("spill"))) {
-            for (int first = 0, end; first < log.size(); first = end) {
+            for (int first = before.isEmpty() ? 0 : (int) before.getLast().endPosition(), end;
+                    first < log.size();
+                    first = end) {
                 end = Math.min(log.size(), first + segmentRows.getAsInt());
                 List<String> attempts = new ArrayList<>();
                 List<String> verdicts = new ArrayList<>();
@@ -39,12 +47,12 @@ final class TestArchive {
                         log.get(end - 1).stampMs(),
                         file(
                                 database,
-                                folder.resolve("attempts-" + number + ".parquet"),
+                                folder.resolve("attempts-" + number + tag + ".parquet"),
                                 "advertiser_id, ad_id, event_time_ms, cost_micros",
                                 attempts),
                         file(
                                 database,
-                                folder.resolve("verdicts-" + number + ".parquet"),
+                                folder.resolve("verdicts-" + number + tag + ".parquet"),
                                 "verdict_id, action, event_time_ms" + (isOld ? "" : ", advertiser_id, rules_version"),
                                 verdicts)));
             }

@@ -82,7 +82,8 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
     private List<ArchiveRows.Row> rowsOf(ShardId shard, List<ArchivedSegment> segments) {
         BillingCalendar calendar = inspector.world().spec().calendar();
         Member holder = inspector.world().group(shard).members().getFirst();
-        List<ArchiveRows.Row> rows = new ArrayList<>();
+        List<ArchiveRows.Row> rows = new ArrayList<>(
+                archive.droppedBefore(segments, inspector.world().shardMap().ancestryOf(shard)));
         for (ArchivedSegment segment : segments) {
             inspector.check(
                     calendar.firstUncutPeriod(segment.firstStampMs())

@@ -1,8 +1,10 @@
 package clickledger.simulation;
 
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.Ancestry;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.storage.archive.ParquetArchive;
@@ -37,5 +39,18 @@ final class ArchiveRows {
             rows.sort(Comparator.comparingLong(Row::position));
             return rows;
         });
+    }
+
+    /** The inherited rows that a child has dropped before these segments, as they were read from their storers. */
+    List<Row> droppedBefore(List<ArchivedSegment> kept, Ancestry ancestry) {
+        long end = kept.isEmpty() ? 0 : Math.min(kept.getFirst().firstPosition(), ancestry.firstPosition());
+        return read.entrySet().stream()
+                .filter(known -> known.getKey().endPosition() <= end
+                        && ArchiveNames.isStoredBy(
+                                ancestry.storerOfPosition(known.getKey().firstPosition()),
+                                known.getKey().files().getFirst().ref().name()))
+                .flatMap(known -> known.getValue().stream())
+                .sorted(Comparator.comparingLong(Row::position))
+                .toList();
     }
 }

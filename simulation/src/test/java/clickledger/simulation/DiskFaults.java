@@ -426,11 +426,18 @@ final class DiskFaults {
                     node,
                     () -> archive.entrySet().stream()
                                     .allMatch(file -> node.holdsOrLacks(file.getKey(), file.getValue())
-                                            || isCheckpointed(node, file.getKey()))
+                                            || isCheckpointed(node, file.getKey())
+                                            || ownsNothing(file.getKey()))
                             && world.groups().stream()
                                     .map(group -> group.on(node.id()).disk())
                                     .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
         });
+    }
+
+    /** A child whose plan was called off keeps what it has copied, and needs none of it. */
+    private boolean ownsNothing(String path) {
+        return path.startsWith(world.shardMap().nextClickShard() + "/")
+                && world.roster().growthOrNone().plan() == null;
     }
 
     /** Such a file must match its checkpoint. The bytes from before the damage may be those of a rejected file of that name. */

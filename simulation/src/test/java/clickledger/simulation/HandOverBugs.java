@@ -229,12 +229,9 @@ final class HandOverBugs {
 
     static Replica.Factory searchNamesNoRange(Replica.Factory real) {
         return on(PARENT::equals, real, (replica, request, handle) -> {
-            List<Birth> births = birthsOf(replica);
-            boolean isSearch = request.getClass().getEnclosingClass() == Search.class;
+            List<Birth> births = request.getClass().getEnclosingClass() == Search.class ? birthsOf(replica) : List.of();
             return handle.apply(
-                    isSearch && !births.isEmpty()
-                            ? new OfKeys<>(births.getLast().keysOf(PARENT), (Request<?>) request)
-                            : request);
+                    !births.isEmpty() ? new OfKeys<>(births.getLast().keysOf(PARENT), (Request<?>) request) : request);
         });
     }
 

@@ -128,6 +128,10 @@ final class HandOverScript {
         return newClick(new KeyRange(QUARTER, 2 * QUARTER), WatchingRule.AD);
     }
 
+    Attempt ofTheBystander() {
+        return newClick(new KeyRange(3 * QUARTER, 4 * QUARTER), 1);
+    }
+
     Attempt staying() {
         return newClick(new KeyRange(0, QUARTER), 1);
     }
@@ -178,8 +182,8 @@ final class HandOverScript {
             inspector.ask(shard, new SaveCheckpoint());
             pass(500);
         }
-        // A replica that only stores drops the files a little later.
-        pass(2000);
+        // Replicas compare their checkpoints every 5 s, and delete only then.
+        pass(12_000);
     }
 
     void skip(long byMs) {
@@ -234,16 +238,26 @@ final class HandOverScript {
     }
 
     private Replica.Factory gated(Replica.Factory real) {
-        return (context, checkpoint) ->
-                Interposer.wrap(Replica.class, real.open(steered(context), checkpoint), "handle", (request, handle) -> {
-                    for (Gate gate : gates) {
-                        if (gate.holds.test(context.shard(), request)) {
-                            gate.last = request;
-                            return held();
-                        }
-                    }
-                    return handle.apply(request);
-                });
+        return Interposer.around(Replica.Factory.class, real, (method, arguments, call) -> {
+            if (!method.equals("open")) {
+                return call.get();
+            }
+            ReplicaContext context = (ReplicaContext) arguments[0];
+            arguments[0] = steered(context);
+            return gated(context, (Replica) call.get());
+        });
+    }
+
+    private Replica gated(ReplicaContext context, Replica real) {
+        return Interposer.wrap(Replica.class, real, "handle", (request, handle) -> {
+            for (Gate gate : gates) {
+                if (gate.holds.test(context.shard(), request)) {
+                    gate.last = request;
+                    return held();
+                }
+            }
+            return handle.apply(request);
+        });
     }
 
     private ReplicaContext steered(ReplicaContext context) {

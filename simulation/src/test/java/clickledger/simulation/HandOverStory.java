@@ -6,8 +6,11 @@ import static clickledger.simulation.HandOverScript.PARENT;
 
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.Seed;
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
+import clickledger.core.replica.Checkpoint;
 import clickledger.simulation.world.Node;
 
 /** The histories in which a simpler hand-over goes wrong. */
@@ -72,6 +75,18 @@ final class HandOverStory {
         script.pass(5000);
     }
 
+    /** A deposed leader's copy has rows that the parent stored after the fence, under numbers that the child will give its own. */
+    static void warmingComesAfterTheFence(HandOverScript script) {
+        script.send(script.moving());
+        HandOverScript.Gate open = script.growUpTo(CHILD, HandOver.Open.class);
+        script.churnParentsFiles();
+        Checkpoint later = script.world.group(PARENT).on(1).disk().checkpoint();
+        script.inspector.ask(
+                CHILD, new HandOver.Warm(PARENT, Seed.forecast(script.world.spec(), later, new DropInherited(0))));
+        open.open();
+        script.churnFiles(CHILD, script::moving);
+    }
+
     /** The group that was founded for it serves the next plan. */
     static void fenceArrivesAfterTheCallOff(HandOverScript script) {
         HandOverScript.Gate gate = script.growUpTo(PARENT, HandOver.Fence.class);
@@ -97,6 +112,8 @@ final class HandOverStory {
         leader.kill();
         leader.mount(leader.newDisk(), leader.configDisk());
         script.unableToCopy.clear();
+        // Before it is back, since its replay of the parent's short log would make the files again.
+        script.send(script.moving());
         leader.start();
     }
 

@@ -42,6 +42,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each story must end well with the real rules, and badly with each simpler one that it was written for. */
 class HandOverTest {
@@ -112,6 +114,7 @@ class HandOverTest {
                     HandOverStory::fenceArrivesAfterTheCallOff,
                     List.of(new Bug(
                             "control calls off alone", HandOverBugs::controlCallsOffAlone, "LIVE_AFTER_HEALING"))),
+            new Story("warming comes after the fence", HandOverStory::warmingComesAfterTheFence, List.of()),
             new Story(
                     "only copy is lost",
                     HandOverStory::onlyCopyIsLost,
@@ -204,8 +207,9 @@ class HandOverTest {
         script.end();
     }
 
-    @Test
-    void aParentThatHasLostItsFenceRefusesTheChildsIdsAndHoldsTheSeal() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aParentThatHasLostItsFenceRefusesTheChildsIdsAndHoldsTheSeal(boolean mapWasLogged) {
         List<Replica> parents = new ArrayList<>();
         HandOverScript script = new HandOverScript(real -> (context, checkpoint) -> {
             Replica replica = real.open(context, checkpoint);
@@ -214,9 +218,17 @@ class HandOverTest {
             }
             return replica;
         });
-        script.grow();
+        HandOverScript.Gate release = script.growUpTo(PARENT, HandOver.Release.class);
+        if (mapWasLogged) {
+            release.open();
+            script.operator.awaitEnd();
+        }
         Attempt moved = script.send(script.moving());
         parents.forEach(HandOverTampering::forgetHandOvers);
+        // The step that was under way fails meanwhile, and the next begins by asking the parent.
+        script.pass(6000);
+        release.open();
+        script.operator.awaitEnd();
 
         script.send(script.staying());
         for (Request<?> request :

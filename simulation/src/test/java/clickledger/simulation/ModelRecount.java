@@ -59,6 +59,7 @@ final class ModelRecount implements World.NodeService {
     }
 
     private static final long TIMEOUT_MS = 1000;
+    private static final int LOOK_BACK_DAYS = 190;
 
     private final World world;
     private final ArchiveRows archive;
@@ -106,11 +107,14 @@ final class ModelRecount implements World.NodeService {
                 || !files.stream().allMatch(file -> disk.has(file.ref()))) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the archive has not reached the cut here");
         }
-        List<ArchiveRows.Row> rows = new ArrayList<>();
+        Ancestry ancestry = manifest.ancestryOf(shard);
+        // The model counts positions from 0. It gets no row from elsewhere that the real recount might need.
+        List<ArchiveRows.Row> rows = new ArrayList<>(archive.droppedBefore(manifest.segments(), ancestry));
+        rows.removeIf(row -> row.stampMs() >= calendar.startMs(period - LOOK_BACK_DAYS));
         for (ArchivedSegment segment : manifest.segments()) {
             rows.addAll(archive.of(segment, disk.files()));
         }
-        Ancestry ancestry = manifest.ancestryOf(shard);
+
         long bornMs = ancestry.birth().map(Birth::stampMs).orElse(0L);
         List<Birth> births = ancestry.before(calendar.cutMs(period)).births();
         List<Change> changes = Truth.of(calendar, rows).changes().stream()

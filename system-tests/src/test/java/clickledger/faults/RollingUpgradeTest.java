@@ -28,6 +28,33 @@ class RollingUpgradeTest {
     private static final String NEW = "format version " + FormatVersion.newest();
 
     @Test
+    void anUpgradedClusterDoublesItsClickShardsThroughCrashesAndACut() throws Exception {
+        new Scenario("upgrade-and-grow", 905).createdBy(LastRelease.built()).check(trial -> {
+            for (int node : trial.machines.all()) {
+                restartOn(trial, node, null);
+            }
+            assertThat(cli(trial, "nodes shards 6").err()).contains("upgrade finish");
+            cli(trial, "upgrade finish").succeeded();
+            cli(trial, "nodes shards 6 --no-wait").succeeded();
+
+            awaitClickShards(trial, 4);
+            Patience.hold(trial.random.nextInt(1500));
+            trial.machines.kill(trial.machines.all());
+            trial.recover(trial.machines.all());
+            trial.cut();
+            trial.machines.kill(1);
+            trial.expectService(2, 3);
+            trial.recover(1);
+            awaitClickShards(trial, 6);
+            cli(trial, "nodes wait").succeeded();
+
+            trial.machines.destroy(3);
+            trial.expectService(1, 2);
+            trial.recover(3);
+        });
+    }
+
+    @Test
     void nodesGoForwardAndBackOneAtATime() throws Exception {
         LastRelease last = LastRelease.built();
         new Scenario("upgrade-and-back", 901).createdBy(last).check(trial -> {
@@ -115,5 +142,15 @@ class RollingUpgradeTest {
 
     private static Command cli(Trial trial, String words) {
         return Command.run(trial.scratch(""), words.split(" ", -1));
+    }
+
+    private static void awaitClickShards(Trial trial, int shards) {
+        Patience.until(
+                "there are " + shards + " click shards",
+                () -> trial.endpoint(2)
+                                .get("/v1/nodes")
+                                .required("click_shards")
+                                .asInt()
+                        >= shards);
     }
 }

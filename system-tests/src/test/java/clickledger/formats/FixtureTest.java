@@ -69,6 +69,29 @@ class FixtureTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.1.0-then-0.2.0"})
+    void itsShardHandsIdsOverAndItsBackupsGoOn(String release) throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
+            assertTheSealedDayIsUnchanged(cluster);
+            clickledger("upgrade finish --dir", folder).succeeded();
+            clickledger("nodes shards 3 --dir", folder).succeeded();
+            cluster.setClock(NOW.plusSeconds(1));
+            clickledger("backup --dir", folder, "--out", folder.resolve("backup"))
+                    .succeeded();
+        }
+        try (ManualCluster cluster = restore(NOW.plusSeconds(1))) {
+            assertTheSealedDayIsUnchanged(cluster);
+            assertThat(duplicates(cluster, "second", 200)).isEqualTo(200);
+            assertThat(duplicates(cluster, "tail", 100)).isEqualTo(100);
+            cluster.store("/v1/clicks", List.of(click("not-yet", 1, 1, NOW, 1)));
+            cluster.store("/v1/verdicts", List.of(verdict("v", "first-1", "retract")));
+            assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * COST_MICROS);
+            assertThat(cluster.node(1).read("/v1/periods/2027-01-06/seal").required("click_shards"))
+                    .hasSize(3);
+        }
+    }
+
     /** A cursor of the feed is good for ever, so the encoding of cursors is a stored format. */
     @Test
     void theFeedGoesOnFromACursorThat020Gave() throws IOException {

@@ -6,6 +6,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Tolerance;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,7 @@ final class NodeProgress {
             }
             String line = (nodes.get("shards").size() - moving(nodes).size()) + " of "
                     + nodes.get("shards").size() + " shards in place"
+                    + growth(nodes).map(text -> "; " + text).orElse("")
                     + unready.stream()
                             .map(node -> "; node " + node.get("id") + " is "
                                     + text(node, "state").replace('_', ' '))
@@ -77,6 +79,7 @@ final class NodeProgress {
                         text(node, "state"),
                         replicasOf(node, nodes));
             }
+            growth(nodes).ifPresent(text -> output.line("%s", text));
             for (JsonNode shard : moving(nodes)) {
                 output.line(
                         "%s is on %s, and is to be on %s",
@@ -101,5 +104,15 @@ final class NodeProgress {
                 .valueStream()
                 .filter(shard -> !shard.get("in_place").booleanValue())
                 .toList();
+    }
+
+    /** A node of the last release tells nothing of it. */
+    private static Optional<String> growth(JsonNode nodes) {
+        int present = nodes.path("click_shards").asInt(0);
+        int wanted = nodes.path("wanted_click_shards").asInt(0);
+        String why = nodes.hasNonNull("growth_waits_for") ? ": " + text(nodes, "growth_waits_for") : "";
+        return present < wanted
+                ? Optional.of("grown to " + present + " of " + wanted + " click shards" + why)
+                : Optional.empty();
     }
 }

@@ -147,6 +147,18 @@ public final class NodesCommand {
     }
 
     @Command(
+            name = "shards",
+            description = {
+                "Raise the number of click shards while the cluster serves. It can't be lowered again.",
+                "To end a growth early, give the present number."
+            })
+    void shards(
+            @Parameters(paramLabel = "N", description = "One for each node is usual.") int shards, @Mixin Common common)
+            throws IOException {
+        run(common, client -> NodeChange.post(client, "/v1/shards", Map.of("click_shards", shards)));
+    }
+
+    @Command(
             name = "trust",
             description = {
                 "Let a rebooted node vote, where too few others are up to prove that its disk is current.",

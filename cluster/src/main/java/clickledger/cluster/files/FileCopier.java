@@ -14,6 +14,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -82,6 +83,8 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
         ColdProgress cold = new ColdProgress(folder.disk(), folder.shard());
         return borrowFromAny(file, preferredNode)
+                .thenCompose(search ->
+                        search.copied() ? CompletableFuture.completedFuture(search) : borrowFromKin(file, search))
                 .thenCompose(search -> !search.copied()
                         ? CompletableFuture.completedFuture(search)
                         : services.loop().blocking(() -> {
@@ -103,6 +106,23 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
                 .toList()) {
             search = search.thenCompose(
                     soFar -> soFar.copied() ? CompletableFuture.completedFuture(soFar) : tryCopy(node, file, soFar));
+        }
+        return search;
+    }
+
+    /** A file of the archive that a child has inherited is in both shards' folders. Gives {@code own} if the others lack it too. */
+    private CompletableFuture<Search> borrowFromKin(FileRef file, Search own) {
+        CompletableFuture<Search> search = CompletableFuture.completedFuture(own);
+        for (ShardId kin : services.peers()
+                .directory()
+                .shardMap()
+                .map(map -> map.kinOf(folder.shard()))
+                .orElse(List.of())) {
+            FileCopier theirs = new FileCopier(services, new ShardFolder(folder.disk(), kin), store, pace);
+            search = search.thenCompose(soFar -> soFar.copied()
+                            || !(CheckpointPart.isPart(file) || file.name().endsWith(FileStore.ARCHIVE_SUFFIX))
+                    ? CompletableFuture.completedFuture(soFar)
+                    : theirs.borrowFromAny(file, services.self()).thenApply(found -> found.copied() ? found : own));
         }
         return search;
     }

@@ -67,6 +67,7 @@ public final class FileUpkeep {
             Scrubber scrubber = new Scrubber(run, services.scrubPace(), repairs, record, owner);
             repairs.start(copier.pace(), scrubber.pace);
             scrubber.start();
+            inheritance.start();
             new MissingFileScan(run, repairs).start();
             run.repeat(() -> run.forEach(files.suspects(), name -> run.orWarn(name, checkSuspect(name)))
                     .thenCompose(_ -> run.loop.after(POLL_MS)));

@@ -1,18 +1,27 @@
 package clickledger.cluster.files;
 
+import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Copies a parent's files into the folder of a child that has no checkpoint yet. It runs on the node's loop, one copy at a time. */
+/**
+ * Copies a parent's files into the folder of a child that has no checkpoint yet, one copy at a time, and deletes those that the child
+ * has dropped. It runs on the node's loop.
+ */
 public final class Inheritance {
+    private static final long SWEEP_MS = 10_000;
+
     private final RunScope run;
     private final FileCopier own;
     private final ShardFolder folder;
@@ -20,11 +29,20 @@ public final class Inheritance {
     /** Apart from the replica's, whose next start must not rely on what was seen here. */
     private final FileSet seen;
 
+    private String sweptBefore = "";
+
     Inheritance(RunScope run, FileCopier own) {
         this.run = run;
         this.own = own;
         folder = own.folder();
         seen = new FileSet(folder);
+    }
+
+    /** It goes on until the run ends. */
+    void start() {
+        if (folder.shard().kind() == ShardId.Kind.CLICK) {
+            run.repeat(() -> run.loop.after(SWEEP_MS).thenCompose(_ -> run.orWarn("inherited files", sweep())));
+        }
     }
 
     /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
@@ -48,6 +66,37 @@ public final class Inheritance {
     /** Whether another replica of the child has a checkpoint at this index or a later one. */
     public CompletableFuture<Boolean> isOvertaken(long index) {
         return own.newestCheckpoint(index, _ -> true).thenApply(Optional::isPresent);
+    }
+
+    private CompletableFuture<Done> sweep() {
+        String first = folder.listedFiles().stream()
+                .filter(CheckpointPart::isPart)
+                .map(FileRef::name)
+                .min(Comparator.naturalOrder())
+                .orElse("");
+        if (first.equals(sweptBefore)) {
+            return Steps.done();
+        }
+        return run.blocking(() -> deleteDaysBefore(first)).thenApply(done -> {
+            sweptBefore = first;
+            return done;
+        });
+    }
+
+    /** Whatever its checkpoint says, it deletes no day that has a file which its own shard stored. The part goes last, since it lists the rest. */
+    private Done deleteDaysBefore(String firstPart) throws IOException {
+        FileStore store = own.store();
+        for (String part : store.listWorkingFiles(ArchiveNames.DAY_PREFIX)) {
+            if (part.compareTo(firstPart) < 0) {
+                List<FileRef> named = CheckpointPart.namedIn(
+                        part, folder.disk().read(folder.pathOf(part)).orElseThrow());
+                if (named.stream().noneMatch(file -> ArchiveNames.isStoredBy(folder.shard(), file.name()))) {
+                    named.forEach(file -> store.delete(file.name()));
+                    store.delete(part);
+                }
+            }
+        }
+        return Done.DONE;
     }
 
     /** A file from before a restart was checked when it came. As at a start, checked reads and the scrubber find later damage. */

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,7 @@ final class Grower {
     private TermScope term;
     private HandOverDriver driver;
     private boolean running;
-    private String problem = "";
+    private @Nullable String problem;
 
     Grower(ControlContext control, Supplier<Roster> rosters) {
         this.control = control;
@@ -63,6 +64,10 @@ final class Grower {
         }
     }
 
+    Growth.Hindrance hindrance() {
+        return new Growth.Hindrance(problem);
+    }
+
     private boolean hasWork(Roster roster) {
         Growth growth = roster.growthOrNone();
         return growth.plan() != null || !growth.founders().isEmpty() || wantsMore(roster);
@@ -79,8 +84,8 @@ final class Grower {
                 CompletableFuture.completedFuture(rosters.get()).thenCompose(this::step);
         context.loop().whenDone(step, (_, failure) -> {
             String now =
-                    failure == null ? "" : String.valueOf(Refusal.of(failure).getMessage());
-            if (failure != null && !now.equals(problem)) {
+                    failure == null ? null : String.valueOf(Refusal.of(failure).getMessage());
+            if (now != null && !now.equals(problem)) {
                 LOG.info("adding a click shard waits: {}", now);
             }
             problem = now;

@@ -1,8 +1,11 @@
 package clickledger.cluster.members;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.Birth;
 import clickledger.core.model.KeyRange;
+import clickledger.core.model.Partitions;
 import clickledger.core.model.ShardMap;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.util.Collections;
@@ -28,6 +31,13 @@ public record Growth(
         @Nullable Plan plan) {
     static final Growth NONE = new Growth(List.of(), 0, List.of(), 0, null);
 
+    /** Asks the control shard's leader why the plan's last step failed. */
+    @Format(value = "roster.ask-growth", since = 3)
+    public record AskHindrance() implements Request<Hindrance> {}
+
+    @Format(value = "roster.growth-hindrance", since = 3)
+    public record Hindrance(@Nullable String text) {}
+
     /** The parent is to give the child its keys from {@code border} on. */
     public record Plan(long number, ShardId parent, ShardId child, long border) {
         /**
@@ -44,7 +54,13 @@ public record Growth(
             }
             int ofParent = pieces.getOrDefault(parent, 2);
             KeyRange keys = map.rangeOf(parent);
-            return new Plan(number, parent, map.nextClickShard(), keys.end() - keys.size() * (ofParent / 2) / ofParent);
+            // Clients route by whole partitions.
+            int partitions = (int) (keys.size() / Partitions.firstKey(1));
+            return new Plan(
+                    number,
+                    parent,
+                    map.nextClickShard(),
+                    keys.end() - Partitions.firstKey(partitions * (ofParent / 2) / ofParent));
         }
     }
 

@@ -4,6 +4,7 @@ import clickledger.cluster.files.RemoteReplica;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.Seed;
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Birth;
 import clickledger.core.model.ShardMap;
@@ -16,14 +17,18 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
-import java.util.Comparator;
+import clickledger.core.sealing.GetNextSeal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes a parent and a founded child through the steps of a {@link HandOver}. It asks their logs how far they are, so it may fail anywhere. */
 final class HandOverDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(HandOverDriver.class);
     private static final long TIMEOUT_MS = 5000;
     private static final long POLL_MS = 20;
     private static final long LONGEST_POLL_MS = 1000;
@@ -51,12 +56,15 @@ final class HandOverDriver {
 
     /** Gives the birth once only the map is left to log, or nothing once the parent has logged that the plan is called off. */
     CompletableFuture<Optional<Birth>> drive(Growth.Plan plan, ShardMap map, boolean isWanted) {
-        return ask(plan.parent(), new HandOver.ReadBirths())
+        return birthsKnownOf(plan)
                 .thenCompose(known -> {
                     if (known.of(plan.child()).isPresent()) {
                         return CompletableFuture.completedFuture(known);
                     }
-                    return isWanted ? warmAndFence(plan, map) : ask(plan.parent(), new HandOver.CallOff(plan.number()));
+                    return isWanted
+                            ? ask(ShardId.CONTROL, new GetNextSeal())
+                                    .thenCompose(next -> warmAndFence(plan, map, new DropInherited(next.period())))
+                            : ask(plan.parent(), new HandOver.CallOff(plan.number()));
                 })
                 .thenCompose(decided -> {
                     rounds = 0;
@@ -67,29 +75,41 @@ final class HandOverDriver {
                 });
     }
 
-    /** The first copy may take hours, and is asked for again and again, so it forces no checkpoint unless there is none. */
-    private CompletableFuture<HandOver.Births> warmAndFence(Growth.Plan plan, ShardMap map) {
-        long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
-        return newestCheckpoint(plan.parent())
-                .thenCompose(stored -> stored.isPresent()
-                        ? warm(plan, stored.get())
-                        : ask(plan.child(), new HandOver.ReadBirths()).thenApply(_ -> Done.DONE))
-                .thenCompose(_ -> warmUntilShort(plan))
-                .thenCompose(_ -> ask(
-                        plan.parent(), new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs)));
+    /** Only a child whose parent has lost its history knows more than that. One that can't answer must not keep its plan from being called off. */
+    private CompletableFuture<HandOver.Births> birthsKnownOf(Growth.Plan plan) {
+        return ask(plan.parent(), new HandOver.ReadBirths())
+                .thenCompose(known -> known.of(plan.child()).isPresent()
+                        ? CompletableFuture.completedFuture(known)
+                        : ask(plan.child(), new HandOver.ReadBirths()).exceptionally(_ -> known));
     }
 
-    private CompletableFuture<Done> warmUntilShort(Growth.Plan plan) {
+    /** The first copy may take hours, and is asked for again and again, so it forces no checkpoint unless there is none. */
+    private CompletableFuture<HandOver.Births> warmAndFence(Growth.Plan plan, ShardMap map, DropInherited tooOld) {
+        Function<Checkpoint, CompletableFuture<Done>> warm = stored ->
+                ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), stored, tooOld)));
+        long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
+        return anyCheckpoint(plan.parent(), _ -> true)
+                .thenCompose(stored -> stored.isPresent()
+                        ? warm.apply(stored.get()).exceptionally(failure -> {
+                            throw new Refusal(
+                                    Refusal.Code.UNAVAILABLE,
+                                    plan.child() + " is copying the files of " + plan.parent() + " ("
+                                            + Refusal.of(failure).getMessage() + ")");
+                        })
+                        : ask(plan.child(), new HandOver.ReadBirths()).thenApply(_ -> Done.DONE))
+                .thenCompose(_ -> warmUntilShort(plan.parent(), warm))
+                .thenCompose(_ -> ask(
+                        plan.parent(),
+                        new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs, tooOld)));
+    }
+
+    private CompletableFuture<Done> warmUntilShort(ShardId parent, Function<Checkpoint, CompletableFuture<Done>> warm) {
         long startMs = context.loop().elapsedMs();
-        return forcedCheckpoint(plan.parent())
-                .thenCompose(checkpoint -> warm(plan, checkpoint))
+        return forcedCheckpoint(parent)
+                .thenCompose(warm)
                 .thenCompose(_ -> context.loop().elapsedMs() - startMs <= SHORT_ROUND_MS || ++rounds >= MAX_ROUNDS
                         ? Steps.done()
-                        : warmUntilShort(plan));
-    }
-
-    private CompletableFuture<Done> warm(Growth.Plan plan, Checkpoint checkpoint) {
-        return ask(plan.child(), new HandOver.Warm(plan.parent(), new Seed(checkpoint.state(), checkpoint.files())));
+                        : warmUntilShort(parent, warm));
     }
 
     private CompletableFuture<?> finish(Birth birth, ShardMap map) {
@@ -98,13 +118,22 @@ final class HandOverDriver {
         return ask(birth.child(), new HandOver.ReadBirths())
                 .thenCompose(known -> known.births().isEmpty() ? open(birth) : Steps.done())
                 .thenCompose(_ -> ask(birth.parent(), new HandOver.Release(birth.child())))
-                .thenCompose(_ -> Futures.each(map.ledgerShards(), ledger -> ask(ledger, empty)));
+                .thenCompose(known -> {
+                    // A parent that has lost its fence will never tell them. By the map it refuses the ids, and sealing
+                    // waits.
+                    List<ShardId> told = known.births().contains(birth) ? map.ledgerShards() : List.of();
+                    return Futures.each(told, ledger -> ask(ledger, empty));
+                });
     }
 
     /** A checkpoint is stored only once other replicas have made the same. If the fence's never is, each later one has the seed too. */
     private CompletableFuture<Done> open(Birth birth) {
-        long endMs = context.loop().elapsedMs() + SEED_PATIENCE_MS;
-        return await(birth.parent(), stored -> Seed.in(stored, birth.child()).isPresent(), POLL_MS, endMs)
+        long startMs = context.loop().elapsedMs();
+        return await(
+                        birth.parent(),
+                        stored -> Seed.in(stored, birth.child()).isPresent(),
+                        POLL_MS,
+                        startMs + SEED_PATIENCE_MS)
                 .exceptionallyCompose(_ -> forcedCheckpoint(birth.parent()))
                 .thenCompose(stored -> ask(
                         birth.child(),
@@ -113,7 +142,14 @@ final class HandOverDriver {
                                 Seed.in(stored, birth.child())
                                         .orElseThrow(() -> new Refusal(
                                                 Refusal.Code.CONFLICT,
-                                                birth.parent() + " keeps no seed for " + birth.child())))));
+                                                birth.parent() + " keeps no seed for " + birth.child())))))
+                .thenApply(done -> {
+                    LOG.info(
+                            "opening {} took {} ms",
+                            birth.child(),
+                            context.loop().elapsedMs() - startMs);
+                    return done;
+                });
     }
 
     private CompletableFuture<Checkpoint> forcedCheckpoint(ShardId shard) {
@@ -128,8 +164,8 @@ final class HandOverDriver {
     private CompletableFuture<Checkpoint> await(ShardId shard, Predicate<Checkpoint> wanted, long pauseMs, long endMs) {
         CompletableFuture<Done> paused = new CompletableFuture<>();
         term.schedule(pauseMs, () -> paused.complete(Done.DONE));
-        return paused.thenCompose(_ -> newestCheckpoint(shard)).thenCompose(stored -> {
-            if (stored.filter(wanted).isPresent()) {
+        return paused.thenCompose(_ -> anyCheckpoint(shard, wanted)).thenCompose(stored -> {
+            if (stored.isPresent()) {
                 return CompletableFuture.completedFuture(stored.get());
             }
             if (context.loop().elapsedMs() >= endMs) {
@@ -139,14 +175,16 @@ final class HandOverDriver {
         });
     }
 
-    private CompletableFuture<Optional<Checkpoint>> newestCheckpoint(ShardId shard) {
-        return Futures.each(
-                        context.shards().servingNodes(shard),
-                        node -> new RemoteReplica(context.shards(), shard, node)
-                                .checkpoint()
-                                .handle((stored, _) -> Optional.ofNullable(stored)))
-                .thenApply(
-                        all -> all.stream().flatMap(Optional::stream).max(Comparator.comparingLong(Checkpoint::index)));
+    /** The first that a node gives, since clicks may be waiting. */
+    private CompletableFuture<Optional<Checkpoint>> anyCheckpoint(ShardId shard, Predicate<Checkpoint> wanted) {
+        CompletableFuture<Optional<Checkpoint>> first = new CompletableFuture<>();
+        CompletableFuture<?> all = Futures.each(
+                context.shards().servingNodes(shard),
+                node -> new RemoteReplica(context.shards(), shard, node)
+                        .checkpoint()
+                        .thenApply(stored -> wanted.test(stored) && first.complete(Optional.of(stored))));
+        context.loop().whenDone(all, (_, _) -> first.complete(Optional.empty()));
+        return first;
     }
 
     private <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {

@@ -7,6 +7,7 @@ import clickledger.core.io.Format;
 import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.ArrayList;
@@ -159,7 +160,9 @@ public sealed interface RosterChange extends Request<Roster> {
                         "shards can be added once the upgrade is finished: clickledger upgrade finish");
             }
             Growth growth = roster.growthOrNone();
-            return shards == growth.wantedShards() ? roster : roster.with(growth.wanting(shards), roster.targets());
+            return shards == growth.wantedShards()
+                    ? roster
+                    : roster.with(growth.wanting(Math.min(shards, Partitions.COUNT)), roster.targets());
         }
     }
 

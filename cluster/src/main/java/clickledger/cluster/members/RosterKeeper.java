@@ -70,6 +70,9 @@ public final class RosterKeeper implements Concern {
 
     @Override
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
+        if (request instanceof Growth.AskHindrance) {
+            return CompletableFuture.completedFuture(grower.hindrance());
+        }
         return request instanceof RosterChange change
                 ? control.replica()
                         .readBarrier()

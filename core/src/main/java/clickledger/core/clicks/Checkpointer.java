@@ -35,7 +35,7 @@ final class Checkpointer {
             DecisionChecks.Saved checks,
             CompletableFuture<ArchiveState> archive,
             Ownership.@Nullable State ownership,
-            boolean isSeed) {}
+            HandOver.@Nullable Fence fence) {}
 
     private final ReplicaContext context;
     private final Loop loop;
@@ -76,7 +76,7 @@ final class Checkpointer {
             ClickMachine.State machine,
             DecisionChecks.Saved checks,
             Ownership.@Nullable State ownership,
-            boolean isSeed) {
+            HandOver.@Nullable Fence fence) {
         // Lookups are slower until this has run, so it doesn't wait for the save's turn.
         Supplier<IdCheckpoint> writeIds = ids.checkpoint();
         CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
@@ -85,9 +85,9 @@ final class Checkpointer {
         // However slow the saves are, a follower then holds the changes of two segments at most.
         sums.sumThrough(capturedBatches);
         capturedBatches = machine.batches();
-        waiting.removeIf(earlier -> !earlier.isSeed());
+        waiting.removeIf(earlier -> earlier.fence() == null);
         waiting.add(new Capture(
-                index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld(), ownership, isSeed));
+                index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld(), ownership, fence));
         saveNext();
     }
 
@@ -138,8 +138,8 @@ final class Checkpointer {
         List<FileRef> ownFiles = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();
-        if (capture.isSeed()) {
-            seed = Seed.of(context.spec(), own, ownFiles);
+        if (capture.fence() != null) {
+            seed = Seed.of(context.spec(), own, ownFiles, capture.fence().tooOld());
         } else if (ownership == null || !ownership.keepsSeed()) {
             seed = null;
         }

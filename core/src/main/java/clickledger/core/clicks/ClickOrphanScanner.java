@@ -40,7 +40,10 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
 
     @Override
     public List<Function<FileStore, List<byte[]>>> archive(Checkpoint dropped, @Nullable Checkpoint next) {
-        ArchiveState own = SavedShard.decode(dropped.state()).archive();
+        SavedShard saved = SavedShard.decode(dropped.state());
+        ArchiveState own = saved.archive();
+        // An inherited row is its storer's to keep.
+        long firstPosition = saved.ownership() == null ? 0 : saved.ownership().firstPosition();
         ArchiveState other = next == null
                 ? ArchiveState.EMPTY
                 : SavedShard.decode(next.state()).archive();
@@ -49,16 +52,17 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         List<Function<FileStore, List<byte[]>>> groups = new ArrayList<>();
         for (ArchiveState.Day day : own.days()) {
             if (!sharedDays.contains(day)) {
-                groups.add(files -> encode(day.read(files), shared));
+                groups.add(files -> encode(day.read(files), shared, firstPosition));
             }
         }
-        groups.add(_ -> encode(own.listed(), shared));
+        groups.add(_ -> encode(own.listed(), shared, firstPosition));
         return groups;
     }
 
-    private static List<byte[]> encode(List<ArchivedSegment> segments, Set<ArchivedSegment> except) {
+    private static List<byte[]> encode(
+            List<ArchivedSegment> segments, Set<ArchivedSegment> except, long firstPosition) {
         return segments.stream()
-                .filter(segment -> !except.contains(segment))
+                .filter(segment -> segment.firstPosition() >= firstPosition && !except.contains(segment))
                 .map(Wire::encode)
                 .toList();
     }

@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.clicks.archive.SoundCopies;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.HoldBatches;
@@ -71,7 +72,8 @@ public final class ClickShard implements Replica {
             }
             SavedShard saved =
                     checkpoint == null ? SavedShard.initial(context.spec()) : SavedShard.decode(checkpoint.state());
-            return new ClickShard(context, this, saved);
+            return new ClickShard(
+                    context, this, saved, (rows, state) -> ids.open(context.spec(), context.files(), rows, state));
         }
 
         @Override
@@ -159,11 +161,11 @@ public final class ClickShard implements Replica {
         return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
     }
 
-    private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
+    ClickShard(ReplicaContext context, Builder parts, SavedShard saved, IdIndex.Warming index) {
         this.context = context;
         queries = new FairQueue(context.loop(), TURNS);
         bytesAListing = parts.listingBytes() / TURNS.running();
-        state = new ClickState(context, parts, saved);
+        state = new ClickState(context, parts, saved, index);
         leader = new Leader(
                 context,
                 state.ownIds,
@@ -239,6 +241,7 @@ public final class ClickShard implements Replica {
             case HandOver.Fence fence -> leader.fence(fence);
             // Also a repeat is logged, since a deposed leader can't tell what a step would do.
             case HandOver.Step step -> context.log(step);
+            case DropInherited drop -> context.log(drop);
             case HandOver.ReadBirths _ ->
                 CompletableFuture.completedFuture(new HandOver.Births(state.ownership.births()));
             case HandOver.Open _ -> CompletableFuture.completedFuture(Done.DONE);

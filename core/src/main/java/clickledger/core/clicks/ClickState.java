@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.clicks.archive.Listing;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.ids.DecidedSegment;
@@ -36,7 +37,7 @@ final class ClickState {
     private final ReplicaContext context;
     private long appliedIndex;
 
-    ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved) {
+    ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved, IdIndex.Warming index) {
         this.context = context;
         ownership = new Ownership(context, saved.ownership());
         ownIds = new OwnIds(context.shard(), ownership);
@@ -47,7 +48,7 @@ final class ClickState {
         ownership.ancestry().children().forEach(outbox::tell);
         // After all else that can fail, since only closing frees its memory, and a replica that fails to open is not
         // closed.
-        ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
+        ids = index.open(archive.rows(), saved.ids());
         machine = new ClickMachine(
                 context.spec(),
                 saved.machine(),
@@ -115,6 +116,10 @@ final class ClickState {
                 yield new HandOver.Births(ownership.births());
             }
             case HandOver.Open _ -> Done.DONE;
+            case DropInherited drop -> {
+                ownership.ancestry().birth().ifPresent(own -> archive.apply(drop, own));
+                yield Done.DONE;
+            }
             default -> throw new FormatException("a click shard's log holds " + entry);
         };
     }
@@ -136,7 +141,7 @@ final class ClickState {
                 ownership.fence(birth);
                 outbox.tell(birth);
                 machine.closeBatchAt(stampMs);
-                checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), true);
+                checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), fence);
             }
         }
     }
@@ -153,7 +158,7 @@ final class ClickState {
     }
 
     private void checkpoint() {
-        checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), false);
+        checkpointer.capture(appliedIndex, machine.settle(), checks.saved(), ownership.saved(), null);
     }
 
     /**

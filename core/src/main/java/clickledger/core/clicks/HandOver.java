@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.io.Format;
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.Birth;
@@ -23,9 +24,11 @@ public final class HandOver {
      * Ends the parent's ownership of the keys from {@code border} on, for good, unless the plan was called off first.
      *
      * @param notBeforeMs the stamp of the last birth, so that the shards that exist at any cut have no gap in their ids
+     * @param tooOld what the child would drop at once, and so doesn't inherit
      */
     @Format(value = "click.log.fence", since = 3)
-    public record Fence(long plan, ShardId child, long border, long notBeforeMs) implements Step {}
+    public record Fence(long plan, ShardId child, long border, long notBeforeMs, DropInherited tooOld)
+            implements Step {}
 
     /** Rules out the fence of this plan, unless that came first. */
     @Format(value = "click.log.call-off", since = 3)

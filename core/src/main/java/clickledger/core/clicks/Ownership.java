@@ -14,11 +14,12 @@ public final class Ownership {
      * What a checkpoint holds, once the shard has had a part in a hand-over.
      *
      * @param births its {@link Ancestry}
+     * @param firstPosition of the first row that it stored itself
      * @param calledOffThrough no plan up to this number can fence
      * @param keepsSeed for its last child
      */
-    public record State(List<Birth> births, long calledOffThrough, boolean keepsSeed) {
-        static final State NONE = new State(List.of(), 0, false);
+    public record State(List<Birth> births, long firstPosition, long calledOffThrough, boolean keepsSeed) {
+        static final State NONE = new State(List.of(), 0, 0, false);
     }
 
     private final ShardId shard;
@@ -73,14 +74,14 @@ public final class Ownership {
     }
 
     void fence(Birth birth) {
-        state = new State(ancestry().and(birth).births(), state.calledOffThrough(), true);
+        state = new State(ancestry().and(birth).births(), state.firstPosition(), state.calledOffThrough(), true);
     }
 
     void callOff(long plan) {
-        state = new State(births(), plan, state.keepsSeed());
+        state = new State(births(), state.firstPosition(), plan, state.keepsSeed());
     }
 
     void release() {
-        state = new State(births(), state.calledOffThrough(), false);
+        state = new State(births(), state.firstPosition(), state.calledOffThrough(), false);
     }
 }

@@ -1,12 +1,15 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,9 +23,15 @@ public record Seed(byte[] state, List<FileRef> files) {
                 .filter(_ -> saved.births().getLast().child().equals(child));
     }
 
+    /** As if the fence had come at that checkpoint. It is only fit for warming. */
+    public static Seed forecast(ClusterSpec spec, Checkpoint ofParent, DropInherited tooOld) {
+        return of(spec, SavedShard.decode(ofParent.state()), ofParent.files(), tooOld);
+    }
+
     /** The child knows all that the parent did, and has counted nothing. The parent delivers its own batches. */
-    static Seed of(ClusterSpec spec, SavedShard atFence, List<FileRef> files) {
+    static Seed of(ClusterSpec spec, SavedShard atFence, List<FileRef> files, DropInherited tooOld) {
         ClickMachine.State parent = atFence.machine();
+        List<Birth> births = atFence.births();
         SavedShard child = new SavedShard(
                 new ClickMachine.State(
                         parent.stampMs(),
@@ -34,13 +43,16 @@ public record Seed(byte[] state, List<FileRef> files) {
                 atFence.ids(),
                 atFence.verdicts(),
                 Outbox.State.empty(spec.initialMap().ledgerShards()),
-                atFence.archive(),
+                atFence.archive().withoutDaysThrough(tooOld.throughPeriod(spec.calendar(), parent.stampMs())),
                 atFence.checks(),
-                new Ownership.State(atFence.births(), 0, false),
+                new Ownership.State(
+                        births, births.isEmpty() ? 0 : births.getLast().position(), 0, false),
                 null);
-        Set<FileRef> batches = Set.copyOf(atFence.outbox().files());
+        Set<FileRef> leftBehind = new HashSet<>(atFence.outbox().files());
+        leftBehind.addAll(atFence.archive().files());
+        child.archive().files().forEach(leftBehind::remove);
         return new Seed(
                 Wire.encode(child),
-                files.stream().filter(file -> !batches.contains(file)).toList());
+                files.stream().filter(file -> !leftBehind.contains(file)).toList());
     }
 }

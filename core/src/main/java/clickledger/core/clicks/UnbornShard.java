@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Majority;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
@@ -12,12 +13,13 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica of a child that has no checkpoint yet. It owns nothing, stamps nothing and delivers nothing, and only copies its parent's
- * files. From the entry that opens the shard on, it passes everything to a {@link ClickShard}.
+ * files and builds its fingerprints. From the entry that opens the shard on, it passes everything to a {@link ClickShard}.
  */
 final class UnbornShard implements Replica {
     private static final long COPY_TIMEOUT_MS = 4000;
@@ -25,6 +27,7 @@ final class UnbornShard implements Replica {
 
     private final ReplicaContext context;
     private final ClickShard.Builder parts;
+    private final IdIndex.Warming ids;
     private CompletableFuture<Done> copy = CompletableFuture.completedFuture(Done.DONE);
     private List<FileRef> copied = List.of();
     private volatile List<Birth> births = List.of();
@@ -34,6 +37,7 @@ final class UnbornShard implements Replica {
     UnbornShard(ReplicaContext context, ClickShard.Builder parts) {
         this.context = context;
         this.parts = parts;
+        ids = parts.ids().warm(context.spec(), context.files());
     }
 
     @Override
@@ -91,6 +95,7 @@ final class UnbornShard implements Replica {
 
     @Override
     public void close() {
+        ids.close();
         if (born != null) {
             born.close();
         }
@@ -111,13 +116,19 @@ final class UnbornShard implements Replica {
     private CompletableFuture<Done> copy(HandOver.Inherit inherit) {
         if (copy.isDone()) {
             copied = inherit.seed().files();
-            copy = context.inherit(inherit.parent(), copied, inherit.urgent());
+            copy = context.inherit(inherit.parent(), copied, inherit.urgent())
+                    .thenCompose(_ -> context.loop().search(() -> warmIds(inherit.seed())));
         }
         return copied.equals(inherit.seed().files())
                 ? copy
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.OVERLOADED,
                         "node " + context.node() + " is copying the files of " + inherit.parent()));
+    }
+
+    private Done warmIds(Seed seed) {
+        ids.advanceTo(Objects.requireNonNull(SavedShard.decode(seed.state()).ids()));
+        return Done.DONE;
     }
 
     /** A replica that lags may find that nobody has the seed's files any more. Another then has a later checkpoint. */
@@ -136,7 +147,7 @@ final class UnbornShard implements Replica {
     /** The host hears of the checkpoint first, so that it keeps the files that a replay would need. */
     private void begin(Checkpoint first) {
         context.loop().orStop(context.save(first).thenRun(() -> {
-            Replica opened = parts.open(context, first);
+            Replica opened = new ClickShard(context, parts, SavedShard.decode(first.state()), ids);
             born = opened;
             if (leading) {
                 opened.leadershipChanged(true);

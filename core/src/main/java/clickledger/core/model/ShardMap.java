@@ -104,6 +104,17 @@ public final class ShardMap {
         return new Ancestry(shard, passed);
     }
 
+    /** The click shards whose rows it has inherited, and those that have inherited its. */
+    public List<ShardId> kinOf(ShardId shard) {
+        return births.stream()
+                .flatMap(birth -> birth.child().equals(shard)
+                        ? ancestryOf(shard).births().stream().map(Birth::parent)
+                        : Stream.of(birth.child()).filter(_ -> birth.parent().equals(shard)))
+                .filter(other -> !other.equals(shard))
+                .distinct()
+                .toList();
+    }
+
     /** In the order of their ids. */
     public List<ShardId> clickShards() {
         return clicks.byId;

@@ -3,6 +3,7 @@ package clickledger.core.sealing;
 import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.credits.CreditKeeper;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
@@ -15,6 +16,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
@@ -103,9 +105,17 @@ final class Sealer {
 
     void start() {
         term.execute(this::awaitCut);
+        term.execute(this::dropInherited);
         // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
         Waits check = new Waits(context.loop(), term);
         term.execute(() -> context.loop().orStop(check.until("the last seal", () -> basis.requireKept(chain))));
+    }
+
+    /** A child that misses it catches up with the next period. */
+    private void dropInherited() {
+        map.births()
+                .forEach(birth -> Futures.mayBeRefused(
+                        context.shards().callLeader(birth.child(), new DropInherited(period), LEDGER_TIMEOUT_MS)));
     }
 
     /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */

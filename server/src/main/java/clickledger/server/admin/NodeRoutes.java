@@ -3,12 +3,14 @@ package clickledger.server.admin;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.config.Tolerance;
+import clickledger.cluster.members.Growth;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.FormatGate;
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, removes and replaces nodes. A change is answered once it is decided; the replicas move afterwards. */
 public final class NodeRoutes {
+    /** Each costs CPU, and none can be taken away again. */
+    private static final int MAX_CLICK_SHARDS_A_NODE = 4;
+
     private static final Pattern URL = Pattern.compile("https?://[\\w.:\\[\\]-]{1,255}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
 
@@ -34,13 +39,18 @@ public final class NodeRoutes {
      * The nodes, and how far the shards are from where they ought to be.
      *
      * @param fewestNodes how many active nodes a removal must leave
-     * @param settled whether every shard is in place, and no node is still leaving
+     * @param wantedClickShards how many there will be when the cluster has finished growing
+     * @param growthWaitsFor why the last step toward the next click shard failed, if it did
+     * @param settled whether every shard is in place, none is yet to be added, and no node is still leaving
      */
     record Nodes(
             long version,
             int replicas,
             int fewestNodes,
             int formatVersion,
+            int clickShards,
+            int wantedClickShards,
+            @Nullable String growthWaitsFor,
             boolean settled,
             List<NodeInfo> nodes,
             List<ShardPlace> shards) {}
@@ -75,6 +85,9 @@ public final class NodeRoutes {
     record ReplicaCount(
             @Nullable Integer replicas, @Nullable Long version) {}
 
+    record ShardCount(
+            @Nullable Integer clickShards, @Nullable Long version) {}
+
     public NodeRoutes(NodeServices node) {
         this.node = node;
     }
@@ -82,7 +95,7 @@ public final class NodeRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/nodes", "The nodes, and where each shard's replicas are and ought to be")
-                        .json(Nodes.class, _ -> read().thenApply(this::view)),
+                        .json(Nodes.class, _ -> read().thenCompose(this::viewWithHindrance)),
                 Route.post("/v1/nodes", "Add a node")
                         .audited()
                         .takes(Address.class)
@@ -102,7 +115,11 @@ public final class NodeRoutes {
                 Route.post("/v1/replicas", "Set how many replicas each shard has")
                         .audited()
                         .takes(ReplicaCount.class)
-                        .json(Nodes.class, this::setReplicas));
+                        .json(Nodes.class, this::setReplicas),
+                Route.post("/v1/shards", "Raise the number of click shards")
+                        .audited()
+                        .takes(ShardCount.class)
+                        .json(Nodes.class, this::setShards));
     }
 
     private CompletableFuture<Nodes> add(Call call) {
@@ -163,6 +180,24 @@ public final class NodeRoutes {
         return audited(call, new RosterChange.SetReplicas(replicas), count.version());
     }
 
+    private CompletableFuture<Nodes> setShards(Call call) {
+        ShardCount count = call.json(ShardCount.class);
+        Integer shards = count.clickShards();
+        return read().thenCompose(roster -> {
+            int present = roster.shardMap(node.spec()).clickShards().size();
+            long nodes = roster.seats().stream()
+                    .filter(seat -> seat.duty() == Roster.Duty.ACTIVE)
+                    .count();
+            int most = Math.clamp(MAX_CLICK_SHARDS_A_NODE * nodes, present, Partitions.COUNT);
+            if (shards == null || shards < present || shards > most) {
+                throw Problem.invalid(
+                        "click_shards must be from " + present + " to " + most + ": shards can't be taken away, and "
+                                + MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
+            }
+            return audited(call, new RosterChange.WantClickShards(shards), count.version());
+        });
+    }
+
     private static int nodeId(Call call) {
         return (int) Math.min(call.id("node"), Integer.MAX_VALUE);
     }
@@ -191,18 +226,28 @@ public final class NodeRoutes {
             throw Problem.invalid("version is required; give the one that GET /v1/nodes shows");
         }
         return node.ask(ShardId.CONTROL, new RosterChange.AtVersion(version, change))
-                .thenApply(this::view);
+                .thenApply(roster -> view(roster, null));
     }
 
     private CompletableFuture<Roster> read() {
         return node.ask(ShardId.CONTROL, new RosterChange.Read());
     }
 
-    private Nodes view(Roster roster) {
+    private CompletableFuture<Nodes> viewWithHindrance(Roster roster) {
+        return roster.growthOrNone().plan() == null
+                ? CompletableFuture.completedFuture(view(roster, null))
+                : node.ask(ShardId.CONTROL, new Growth.AskHindrance()).thenApply(why -> view(roster, why.text()));
+    }
+
+    private Nodes view(Roster roster, @Nullable String growthWaitsFor) {
+        int clickShards = roster.shardMap(node.spec()).clickShards().size();
+        int wantedShards = Math.max(clickShards, roster.growthOrNone().wantedShards());
         List<NodeView> heard = node.nodes().get();
         List<ShardPlace> shards =
                 roster.targets().stream().map(target -> place(target, heard)).toList();
         boolean settled = shards.stream().allMatch(ShardPlace::inPlace)
+                && clickShards == wantedShards
+                && roster.growthOrNone().plan() == null
                 && roster.seats().stream().noneMatch(seat -> seat.duty() == Roster.Duty.LEAVING);
         List<NodeInfo> nodes =
                 roster.seats().stream().map(seat -> info(seat, heard)).toList();
@@ -211,6 +256,9 @@ public final class NodeRoutes {
                 roster.replicas(),
                 roster.fewestNodes(),
                 roster.formatVersion(),
+                clickShards,
+                wantedShards,
+                growthWaitsFor,
                 settled,
                 nodes,
                 shards);

@@ -113,7 +113,8 @@ public final class AuditRoutes {
         FileCursor from = given == null ? new FileCursor(CARRIED, 0) : given;
         int limit = call.limit();
         return seals.of(call.period("period")).thenCompose(seal -> {
-            Seal.ArchiveCut cut = seal.archives().get(shard);
+            Seal.ArchiveCut cut = seal.archives()
+                    .get(node.shardNamed(shard.toString(), seal.archives().shards(ShardId.Kind.CLICK)));
             List<ArchiveFileView> carried = from.segment() == CARRIED ? carried(cut, from.skip()) : List.of();
             if (carried.size() > limit) {
                 return CompletableFuture.completedFuture(new ArchiveFileList(

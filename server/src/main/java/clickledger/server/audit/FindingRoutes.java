@@ -4,6 +4,7 @@ import clickledger.core.model.ShardMap;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Reconciliation;
+import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.recount.Findings;
 import clickledger.server.billing.SealCache;
@@ -110,23 +111,31 @@ public final class FindingRoutes {
             LogCursor from = LogCursor.of(call, map);
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(new FindingSources(node.shards()), map, listing, none ? LogCursor.end(map) : from)
+            return fill(new FindingSources(node.shards()), seal, map, listing, none ? LogCursor.end(map) : from)
                     .thenApply(next -> next.encode(map));
         });
     }
 
-    private CompletableFuture<LogCursor> fill(FindingSources sources, ShardMap map, Listing listing, LogCursor at) {
+    private CompletableFuture<LogCursor> fill(
+            FindingSources sources, Seal seal, ShardMap map, Listing listing, LogCursor at) {
         if (at.isEnd(map) || listing.room() == 0) {
             return CompletableFuture.completedFuture(at);
         }
         ShardId shard = ShardId.click(at.shard());
-        FindingLists.Read read =
-                new FindingLists.Read(shard, listing.period(), listing.ofConflicts(), at.position(), listing.room());
+        FindingLists.Read read = new FindingLists.Read(
+                shard,
+                listing.period(),
+                listing.ofConflicts(),
+                at.position(),
+                listing.room(),
+                map.ancestryOf(shard).birth().isPresent()
+                        ? seal.archives().get(shard).carried()
+                        : null);
         return sources.read(read).thenCompose(page -> {
             page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
             page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
             if (listing.room() > 0) {
-                return fill(sources, map, listing, at.nextShard(map));
+                return fill(sources, seal, map, listing, at.nextShard(map));
             }
             long last = listing.ofConflicts()
                     ? page.conflicts().getLast().position()

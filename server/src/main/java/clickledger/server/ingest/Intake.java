@@ -3,6 +3,7 @@ package clickledger.server.ingest;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
@@ -19,11 +20,14 @@ final class Intake<P extends Part> {
     private final Problem notAnswering =
             Problem.unavailable("no click shard is answering; nothing was stored, so send it again");
 
-    private final ShardMap map;
-    private final List<ShardQueue<P>> queues;
-    private final RequestCoalescer<P> coalescer;
+    private final Shards shards;
+    private final Function<ShardId, ShardQueue<P>> newQueue;
     private final boolean countsPending;
     private final LongAdder refusedRequests = new LongAdder();
+    private volatile Routing<P> routing;
+
+    /** A queue for each click shard of a map. */
+    private record Routing<P extends Part>(ShardMap map, List<ShardQueue<P>> queues, RequestCoalescer<P> coalescer) {}
 
     Intake(
             ShardMap map,
@@ -32,11 +36,9 @@ final class Intake<P extends Part> {
             int usualItemsPerShard,
             boolean countsPending) {
         this.countsPending = countsPending;
-        this.map = map;
-        queues = map.clickShards().stream()
-                .map(shard -> new ShardQueue<>(shards, shard, join, usualItemsPerShard))
-                .toList();
-        coalescer = new RequestCoalescer<>(queues);
+        this.shards = shards;
+        newQueue = shard -> new ShardQueue<>(shards, shard, join, usualItemsPerShard);
+        routing = routingOf(map, List.of());
     }
 
     /**
@@ -45,6 +47,7 @@ final class Intake<P extends Part> {
      * items.
      */
     void admit() {
+        List<ShardQueue<P>> queues = routing.queues();
         int halfFull = 0;
         int full = 0;
         boolean anyAtCapacity = false;
@@ -68,27 +71,51 @@ final class Intake<P extends Part> {
         admit();
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
-        ParsedBatch<P> batch = new ParsedBatch<>(reader, map, call.body().length());
+        Routing<P> current = currentRouting();
+        ParsedBatch<P> batch =
+                new ParsedBatch<>(reader, current.map(), call.body().length());
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
         Results results = new Results(batch.parts().size(), batch.invalid());
         batch.parts().forEach(routed -> routed.part().reportTo(results));
-        coalescer.add(batch.parts(), call.loop()::atEndOfRound);
+        current.coalescer().add(batch.parts(), call.loop()::atEndOfRound);
         int items = batch.items();
         return results.all().thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }
 
     int unansweredItems() {
-        return queues.stream().mapToInt(ShardQueue::unansweredItems).sum();
+        return routing.queues().stream().mapToInt(ShardQueue::unansweredItems).sum();
     }
 
     GatewayReport report() {
-        return new GatewayReport(refusedRequests.sum(), queues.stream().anyMatch(ShardQueue::hasRefusedLately));
+        return new GatewayReport(
+                refusedRequests.sum(), routing.queues().stream().anyMatch(ShardQueue::hasRefusedLately));
+    }
+
+    /** What was cut for an older map still arrives, since the router passes it on. */
+    private Routing<P> currentRouting() {
+        Routing<P> known = routing;
+        ShardMap heard = shards.heardMap().orElse(known.map());
+        return heard.version() > known.map().version() ? routeBy(heard) : known;
+    }
+
+    private synchronized Routing<P> routeBy(ShardMap map) {
+        Routing<P> known = routing;
+        Routing<P> newest = map.version() > known.map().version() ? routingOf(map, known.queues()) : known;
+        routing = newest;
+        return newest;
+    }
+
+    private Routing<P> routingOf(ShardMap map, List<ShardQueue<P>> existing) {
+        List<ShardQueue<P>> queues = map.clickShards().stream()
+                .map(shard -> shard.index() < existing.size() ? existing.get(shard.index()) : newQueue.apply(shard))
+                .toList();
+        return new Routing<>(map, queues, new RequestCoalescer<>(queues));
     }
 
     private Problem counted(Problem refusal) {
         refusedRequests.increment();
-        queues.forEach(ShardQueue::noteRefusal);
+        routing.queues().forEach(ShardQueue::noteRefusal);
         return refusal;
     }
 }

@@ -1,7 +1,9 @@
 package clickledger.server.recount;
 
 import clickledger.cluster.machine.LowPriorityThreads;
+import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +33,18 @@ import org.slf4j.LoggerFactory;
  * seal neither waits for it nor loses its work to it.
  */
 public final class FindingLists {
-    /** Fails with {@code UNAVAILABLE} while the list is being made. */
+    /** Fails with {@code UNAVAILABLE} while the list is being made.
+     *
+     * @param carried the seal's files of a child, which may have dropped the days that they come from; otherwise null
+     */
     @Format("findings.read")
-    public record Read(ShardId shard, int period, boolean conflicts, long fromPosition, int limit)
+    public record Read(
+            ShardId shard,
+            int period,
+            boolean conflicts,
+            long fromPosition,
+            int limit,
+            @Since(3) @Nullable List<CarriedFile> carried)
             implements Request<Page> {}
 
     /** Only the list that was asked for has rows. */
@@ -41,7 +53,7 @@ public final class FindingLists {
 
     /** Starts a recount from nothing. */
     interface Recounts {
-        ShardRecount start(ShardId shard, int period, Limits limits);
+        ShardRecount start(ShardId shard, int period, @Nullable List<CarriedFile> carried, Limits limits);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(FindingLists.class);
@@ -135,7 +147,7 @@ public final class FindingLists {
     }
 
     private Done make(Read request) {
-        try (ShardRecount recount = recounts.start(request.shard(), request.period(), limits)) {
+        try (ShardRecount recount = recounts.start(request.shard(), request.period(), request.carried(), limits)) {
             if (!keep(request.shard(), recount.finish())) {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "the node has too little free disk for this list");
             }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.Transport;
+import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
@@ -27,9 +28,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -228,14 +231,14 @@ public final class RecountService implements AutoCloseable {
         ShardRecount recount = recounts.get(shard);
         if (recount == null || recount.period() != period) {
             discard(shard);
-            recount = newRecount(shard, period, limits);
+            recount = newRecount(shard, period, null, limits);
             recounts.put(shard, recount);
         }
         return recount;
     }
 
-    private ShardRecount newRecount(ShardId shard, int period, Limits within) {
-        return new ShardRecount(spec, shard, period, archives, within, scratch);
+    private ShardRecount newRecount(ShardId shard, int period, @Nullable List<CarriedFile> carried, Limits within) {
+        return new ShardRecount(spec, shard, period, carried, archives, within, scratch);
     }
 
     private void discard(ShardId shard) {

@@ -42,6 +42,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -63,11 +64,20 @@ final class ShardRecount implements AutoCloseable {
 
     private final int firstShards;
     private final ManifestWindow window;
+    private final LongFunction<List<SegmentFiles>> manifest;
     private final long firstStampMs;
     private final long cutMs;
     private @Nullable List<CarriedFile> carried;
 
-    ShardRecount(ClusterSpec spec, ShardId id, int period, LocalArchives archives, Limits limits, Path scratch) {
+    /** With the files that its seal has {@code carried} it needs no other old rows, and is only fit to give the findings. */
+    ShardRecount(
+            ClusterSpec spec,
+            ShardId id,
+            int period,
+            @Nullable List<CarriedFile> carried,
+            LocalArchives archives,
+            Limits limits,
+            Path scratch) {
         this.id = id;
         this.archives = archives;
         this.period = period;
@@ -88,9 +98,19 @@ final class ShardRecount implements AutoCloseable {
                 name -> archives.file(id, name),
                 limits,
                 scratch,
-                new OldRows.Indexed(scratch.resolve(INDEXES)));
+                carried == null
+                        ? new OldRows.Indexed(scratch.resolve(INDEXES))
+                        : new OldRows.Carried(
+                                carriedOf(SegmentFiles.Kind.ATTEMPTS, carried),
+                                carriedOf(SegmentFiles.Kind.VERDICTS, carried)));
         this.recount = start.apply(share());
-        this.inherited = firstStampMs > borders.firstStampMs() ? start.apply(share().withInherited()) : null;
+        this.manifest = carried == null
+                ? window::since
+                : _ -> window.since(borders.wholeFromMs()).stream()
+                        .filter(segment -> segment.lastStampMs() >= borders.wholeFromMs())
+                        .toList();
+        this.inherited =
+                carried == null && firstStampMs > borders.firstStampMs() ? start.apply(share().withInherited()) : null;
     }
 
     int period() {
@@ -102,9 +122,9 @@ final class ShardRecount implements AutoCloseable {
         return reportingDamage(() -> {
             long heldThroughMs = window.refresh();
             recount.update(share());
-            recount.advance(window::since, heldThroughMs);
+            recount.advance(manifest, heldThroughMs);
             if (inherited != null) {
-                inherited.advance(window::since, Math.min(heldThroughMs, firstStampMs));
+                inherited.advance(manifest, Math.min(heldThroughMs, firstStampMs));
             }
         });
     }
@@ -193,6 +213,14 @@ final class ShardRecount implements AutoCloseable {
                 .flatMapToLong(part -> LongStream.of(part.duplicates(request.fromPosition(), request.limit())))
                 .limit(request.limit())
                 .toArray());
+    }
+
+    private static SegmentFiles.@Nullable File carriedOf(SegmentFiles.Kind kind, List<CarriedFile> files) {
+        return files.stream()
+                .filter(file -> file.ref().name().startsWith(kind.label()))
+                .findAny()
+                .map(file -> new SegmentFiles.File(file.ref().name(), file.sha256()))
+                .orElse(null);
     }
 
     /** In order. */

@@ -41,7 +41,7 @@ class FindingSourcesTest {
     }
 
     private FindingLists.Page read(int shard) {
-        return sources.read(new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10))
+        return sources.read(new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10, null))
                 .join();
     }
 }

@@ -132,7 +132,7 @@ final class OldVoidsBenchmark {
         long startCpuNs = RecountBenchmark.cpuNs();
         long startBytes = bytesRead();
         Result result;
-        try (ShardRecount recount = new ShardRecount(SPEC, SHARD, period, archives, limits, work)) {
+        try (ShardRecount recount = new ShardRecount(SPEC, SHARD, period, null, archives, limits, work)) {
             archives.throughMs = SPEC.calendar().cutMs(period) - RecountBenchmark.HEAD_START_MS;
             recount.advance().indexAhead();
             archives.throughMs = SPEC.calendar().cutMs(period);

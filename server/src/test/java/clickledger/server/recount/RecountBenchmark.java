@@ -52,8 +52,8 @@ final class RecountBenchmark {
                     .toList();
             for (long[] steps : List.of(new long[] {cutMs}, new long[] {cutMs - HEAD_START_MS, cutMs})) {
                 Archives archives = new Archives(store.directory(), segments);
-                try (ShardRecount recount =
-                        new ShardRecount(spec, ShardId.click(0), PERIOD, archives, limits, scratch.resolve("work"))) {
+                try (ShardRecount recount = new ShardRecount(
+                        spec, ShardId.click(0), PERIOD, null, archives, limits, scratch.resolve("work"))) {
                     for (long throughMs : steps) {
                         archives.throughMs = throughMs;
                         measure(recount, cutMs - throughMs, rowsADay);

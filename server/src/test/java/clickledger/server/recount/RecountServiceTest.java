@@ -233,7 +233,7 @@ class RecountServiceTest {
             }
             newFileReads.addAndGet(name.equals(newFile) ? 1 : 0);
         };
-        FindingLists.Read old = new FindingLists.Read(SHARD, PERIOD - 9, true, 0, 10);
+        FindingLists.Read old = new FindingLists.Read(SHARD, PERIOD - 9, true, 0, 10, null);
         CompletableFuture<?> first = service.findings(old);
         listingWaits.join();
 
@@ -269,7 +269,7 @@ class RecountServiceTest {
         };
         try {
             awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
-            awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10)));
+            awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null)));
         } finally {
             diskReturns.complete(Done.DONE);
         }
@@ -370,7 +370,7 @@ class RecountServiceTest {
         archive("a", 1, START_MS);
         archive("a", 2, START_MS);
         result();
-        FindingLists.Read read = new FindingLists.Read(SHARD, PERIOD, true, 0, 10);
+        FindingLists.Read read = new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null);
         FindingLists.Page sound = service.findings(read).join();
         assertThat(sound.conflicts()).hasSize(1);
         try (Stream<Path> files = Files.walk(store.directory().resolveSibling("scratch"))) {

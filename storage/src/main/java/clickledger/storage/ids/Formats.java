@@ -10,6 +10,7 @@ import java.util.Locale;
 final class Formats {
     static final String PREFIX = IdIndex.FILE_PREFIX;
     static final String MENDED_PREFIX = PREFIX + "mended-";
+    static final String SPILL_SUFFIX = ".spill";
     static final int VERSION = 1;
 
     private Formats() {}
@@ -36,7 +37,7 @@ final class Formats {
     }
 
     static String spillName(long number) {
-        return PREFIX + number + ".spill";
+        return PREFIX + number + SPILL_SUFFIX;
     }
 
     static void requireVersion(long version, String what) {

@@ -57,13 +57,26 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, IndexState state) {
+        this(settings, files, archive, state, null);
+    }
+
+    /** @param warmed a table of just that state's live segments */
+    SegmentedIdIndex(
+            Settings settings,
+            FileStore files,
+            ArchivedRows archive,
+            IndexState state,
+            @Nullable FingerprintTable warmed) {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         segmentMemoryBytes =
                 Math.max(Segments.MIN_BUDGET_BYTES, settings.bufferBudgetBytes()) / (Segments.MAX_UNWRITTEN + 1);
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
-        table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
+        segments.deleteOrphans(state, warmed != null);
+        table = warmed != null
+                ? warmed
+                : new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
         finder = new IdFinder(segments, table);
         lookup = new EntryLookup(hash, segments, finder);
     }
@@ -83,6 +96,11 @@ public final class SegmentedIdIndex implements IdIndex {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
+        }
+
+        @Override
+        public Warming warm(ClusterSpec spec, FileStore files) {
+            return new WarmTable(settings(spec), files);
         }
 
         @Override

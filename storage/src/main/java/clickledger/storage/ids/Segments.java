@@ -54,7 +54,6 @@ final class Segments {
         firstLive = state.borders().firstLive();
         open = new SegmentBuffer(firstKept + rolled.size(), state.nextPosition());
         firstBuffered = open.number();
-        deleteOrphans(state);
     }
 
     SegmentBuffer open() {
@@ -243,13 +242,14 @@ final class Segments {
         return bufferBytes() > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED;
     }
 
-    private void deleteOrphans(IndexState state) {
+    /** Call it once, before anything is written. */
+    void deleteOrphans(IndexState state, boolean keepsSpills) {
         Set<String> named = new HashSet<>();
         for (FileRef file : state.write().files()) {
             named.add(file.name());
         }
         for (String name : store.listWorkingFiles(Formats.PREFIX)) {
-            if (!named.contains(name)) {
+            if (!named.contains(name) && !(keepsSpills && name.endsWith(Formats.SPILL_SUFFIX))) {
                 store.delete(name);
             }
         }

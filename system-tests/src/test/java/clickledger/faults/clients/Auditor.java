@@ -45,12 +45,13 @@ public final class Auditor {
         JsonNode cuts = JsonMapper.shared().readTree(seal(sealed.getLast())).required("click_shards");
         Map<LocalDate, Map<String, String>> wrongFiles = new TreeMap<>();
         for (LocalDate period : sealed) {
-            wrongFiles.put(period, copyArchive(period, cuts.size()));
+            wrongFiles.put(period, copyArchive(period));
         }
         try (RawArchive archive = new RawArchive(folder)) {
             List<ShardExtent> extents = new ArrayList<>();
             for (int shard = 0; shard < cuts.size(); shard++) {
-                extents.add(archive.extent(shard, Watcher.number(cuts.get(shard), "cut_position")));
+                extents.add(archive.extent(
+                        shard, firstPosition(shard, cuts.get(shard)), Watcher.number(cuts.get(shard), "cut_position")));
             }
             List<Statement> statements = new ArrayList<>();
             for (LocalDate period : sealed) {
@@ -69,13 +70,20 @@ public final class Auditor {
         }
     }
 
-    private Map<String, String> copyArchive(LocalDate period, int shards) throws IOException {
+    private Map<String, String> copyArchive(LocalDate period) throws IOException {
+        int shards = JsonMapper.shared()
+                .readTree(seal(period))
+                .required("click_shards")
+                .size();
         Map<String, String> wrongFiles = new TreeMap<>();
         for (int shard = 0; shard < shards; shard++) {
             String name = "click-" + shard;
-            Path shardFolder = Files.createDirectories(folder.resolve(name));
+
             for (JsonNode listed : list("/v1/periods/" + period + "/archive/" + name, "files")) {
-                Path file = shardFolder.resolve(listed.required("name").asString());
+                String fileName = listed.required("name").asString();
+                // An inherited file is kept once, with the shard that stored it.
+                Path file = Files.createDirectories(folder.resolve(fileName.replaceFirst(".*?(click-\\d+)-.*", "$1")))
+                        .resolve(fileName);
                 if (!Files.exists(file)) {
                     Files.write(file, download("/v1/archive/" + name + "/" + file.getFileName()));
                 }
@@ -98,5 +106,14 @@ public final class Auditor {
 
     private List<JsonNode> list(String path, String field) {
         return Endpoint.items(Patience.answer(path, () -> anyNode.get().pages(path)), field);
+    }
+
+    private static long firstPosition(int shard, JsonNode cut) {
+        return cut.path("hand_overs")
+                .valueStream()
+                .filter(birth -> Watcher.number(birth, "child") == shard)
+                .mapToLong(birth -> Watcher.number(birth, "position"))
+                .findAny()
+                .orElse(0);
     }
 }

@@ -24,20 +24,20 @@ final class RawArchive implements AutoCloseable {
      * The load generator's rows are too many for the checks' own recount. Its runs are shorter than the horizon, so an
      * id's first valid attempt is its click, and a void holds unless its key was also retracted.
      */
-    private static String billableSql(int shard, long endMs, long cutMs) {
+    private static String billableSql(int part, int parts, long endMs, long cutMs) {
         return """
             WITH clicks AS (
                 SELECT click_id, arg_min(event_time_ms, position) AS event_ms, arg_min(cost_micros, position) AS cost
                 FROM attempts
-                WHERE NOT %1$s AND shard = %2$d AND stamp_ms < %4$d
+                WHERE NOT %1$s AND hash(click_id) %% %5$d = %2$d AND stamp_ms < %4$d
                   AND event_time_ms BETWEEN stamp_ms - 86400000 AND stamp_ms + 300000
                 GROUP BY click_id),
             voids AS (
-                SELECT DISTINCT click_id FROM verdicts WHERE shard = %2$d AND stamp_ms < %4$d
+                SELECT DISTINCT click_id FROM verdicts WHERE hash(click_id) %% %5$d = %2$d AND stamp_ms < %4$d
                 GROUP BY click_id, verdict_id HAVING bool_and(action = 'void'))
             SELECT count(*) - count(voids.click_id), count(voids.click_id),
                    coalesce(sum(cost) FILTER (voids.click_id IS NULL), 0)::BIGINT
-            FROM clicks LEFT JOIN voids ON clicks.click_id = voids.click_id WHERE event_ms < %3$d""".formatted(RECORDED, shard, endMs, cutMs);
+            FROM clicks LEFT JOIN voids ON clicks.click_id = voids.click_id WHERE event_ms < %3$d""".formatted(RECORDED, part, endMs, cutMs, parts);
     }
 
     private interface RowReader<T> {
@@ -57,12 +57,16 @@ final class RawArchive implements AutoCloseable {
         }
     }
 
-    ShardExtent extent(int shard, long cutPosition) throws SQLException {
+    /** It counts positions from the first that the shard stored itself. */
+    ShardExtent extent(int shard, long firstPosition, long cutPosition) throws SQLException {
         String sql = """
-                SELECT count(*), count(DISTINCT position), coalesce(max(position) + 1, 0)
+                SELECT count(*), count(DISTINCT position), coalesce(max(position) + 1 - %d, 0)
                 FROM (SELECT shard, position FROM attempts UNION ALL SELECT shard, position FROM verdicts)
-                WHERE shard = %d AND position < %d""".formatted(shard, cutPosition);
-        return query(sql, row -> new ShardExtent(shard, row.getLong(1), row.getLong(2), row.getLong(3), cutPosition))
+                WHERE shard = %d AND position < %d""".formatted(firstPosition, shard, cutPosition);
+        return query(
+                        sql,
+                        row -> new ShardExtent(
+                                shard, row.getLong(1), row.getLong(2), row.getLong(3), cutPosition - firstPosition))
                 .getFirst();
     }
 
@@ -100,8 +104,11 @@ final class RawArchive implements AutoCloseable {
     private Figures billableToOthers(Billing billing, LocalDate period) throws SQLException {
         long cutMs = billing.cutMs(period);
         Figures sum = Figures.ZERO;
-        for (int shard : query("SELECT DISTINCT shard FROM attempts", row -> row.getInt(1))) {
-            String sql = billableSql(shard, cutMs - billing.graceMs(), cutMs);
+        // In parts, for the memory's sake. They are not the shards, since a hand-over leaves an id's rows in two.
+        int parts = query("SELECT count(DISTINCT shard) FROM attempts", row -> row.getInt(1))
+                .getFirst();
+        for (int part = 0; part < parts; part++) {
+            String sql = billableSql(part, parts, cutMs - billing.graceMs(), cutMs);
             sum = sum.plus(query(sql, row -> new Figures(row.getLong(1), row.getLong(2), row.getLong(3)))
                     .getFirst());
         }

@@ -132,7 +132,10 @@ public final class Archive {
                 throw new IllegalStateException("the other replicas list segment " + segment.number() + " otherwise");
             }
         }
-        confirmed.days().stream().skip(catalog.days().all().size()).forEach(dayCloser::close);
+        confirmed.days().stream()
+                .filter(day -> day.endSegment() > catalog.days().endSegment())
+                .forEach(dayCloser::close);
+        confirmed.days().stream().findFirst().ifPresent(oldest -> catalog.days().dropThrough(oldest.period()));
     }
 
     /** Whether a segment's file is listed, and on this disk. For any thread. */
@@ -145,6 +148,11 @@ public final class Archive {
         return request instanceof ReadManifest
                 || request instanceof CopySegment
                 || request instanceof RecountEvidence.Copy;
+    }
+
+    /** The host deletes their files once it has stored a checkpoint without them. */
+    public void apply(DropInherited entry, Birth own) {
+        catalog.days().dropThrough(entry.throughPeriod(context.spec().calendar(), own.stampMs()));
     }
 
     public void apply(RecountEvidence.Kept entry) {

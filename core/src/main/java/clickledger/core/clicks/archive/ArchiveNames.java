@@ -16,7 +16,7 @@ public final class ArchiveNames {
     /** Of the segments' files. */
     static final List<String> PREFIXES = List.of("attempts-", "verdicts-");
 
-    private static final String DAY_PREFIX = "manifest-";
+    public static final String DAY_PREFIX = "manifest-";
     private static final int HASH_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("[a-z]+-click-\\d+-(\\d+)-[0-9a-f]+\\.parquet");
 
@@ -42,6 +42,11 @@ public final class ArchiveNames {
     /** Whether a file's name or path is one {@link #ofDay}. */
     public static boolean isOfADay(String path) {
         return path.contains(DAY_PREFIX) && path.endsWith(CheckpointPart.SUFFIX);
+    }
+
+    /** A child has its ancestors' Parquet files under their own names. */
+    public static boolean isStoredBy(ShardId shard, String name) {
+        return name.contains("-" + shard + "-");
     }
 
     /** Empty for a file that is no Parquet file of the archive. */

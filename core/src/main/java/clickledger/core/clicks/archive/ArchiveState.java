@@ -38,6 +38,16 @@ public record ArchiveState(
                 .toList();
     }
 
+    public ArchiveState withoutDaysThrough(int period) {
+        return new ArchiveState(after(period, days), listed, carried);
+    }
+
+    /** The last of the days up to the period stays, since a reader knows by an earlier segment that it has missed none. */
+    static List<Day> after(int period, List<Day> days) {
+        int old = (int) days.stream().filter(day -> day.period() <= period).count();
+        return List.copyOf(days.subList(Math.max(0, old - 1), days.size()));
+    }
+
     List<Carried> carriedOrNone() {
         return carried == null ? List.of() : carried;
     }

@@ -40,6 +40,11 @@ final class Days {
         days = Stream.concat(days.stream(), Stream.of(next)).toList();
     }
 
+    /** On the loop only. See {@link DropInherited}. */
+    synchronized void dropThrough(int period) {
+        days = ArchiveState.after(period, days);
+    }
+
     /** A segment before {@link #endSegment}. It may read a file. */
     ArchivedSegment segment(long number) {
         List<ArchivedSegment> segments = segments(dayOf(number));

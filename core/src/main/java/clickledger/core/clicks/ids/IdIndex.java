@@ -33,6 +33,11 @@ public interface IdIndex extends AutoCloseable {
         /** Starts from an {@link IdCheckpoint#state}, or empty. */
         IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
 
+        /** For an index that is to open at once from a state that is not known yet. */
+        default Warming warm(ClusterSpec spec, FileStore files) {
+            return (archive, state) -> open(spec, files, archive, state);
+        }
+
         /** What sound replicas have alike in an {@link IdCheckpoint#state}. */
         List<StateDigest> digests(byte[] state);
 
@@ -58,6 +63,19 @@ public interface IdIndex extends AutoCloseable {
                 byte[] state,
                 List<FileRef> lost,
                 long uncheckedFromMs);
+    }
+
+    /** Does most of the work of opening an index beforehand, from earlier states of it. One call at a time. */
+    interface Warming extends AutoCloseable {
+        /** It reads the state's locators, so call it off the loop. */
+        default void advanceTo(byte[] state) {}
+
+        /** As {@link Factory#open}, whatever states it has seen. */
+        IdIndex open(ArchivedRows archive, byte @Nullable [] state);
+
+        /** Frees what no index has taken over. */
+        @Override
+        default void close() {}
     }
 
     /** The state to go on from. It names these other files in place of those that can't be made byte for byte. */

@@ -93,6 +93,7 @@ class RolesTest {
             POST /v1/nodes/{node}/duty: operator
             POST /v1/nodes/remove: operator
             POST /v1/replicas: operator
+            POST /v1/shards: operator
             GET /v1/backup/spec: backup operator
             POST /v1/backup/hold: backup operator
             GET /v1/backup/shards/{shard}: backup operator

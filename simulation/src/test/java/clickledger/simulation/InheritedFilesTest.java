@@ -1,0 +1,139 @@
+package clickledger.simulation;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.simulation.HandOverScript.BYSTANDER;
+import static clickledger.simulation.HandOverScript.CHILD;
+import static clickledger.simulation.HandOverScript.PARENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import clickledger.storage.archive.ParquetArchive;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of the files and decisions that a child has from its parent. */
+class InheritedFilesTest {
+    private static final int DAYS = 7;
+
+    @Test
+    void aChildDropsOldDaysAndALaterOneNeverGetsThem() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        for (int day = 0; day < DAYS; day++) {
+            script.sendVoid(script.send(script.moving()));
+            script.send(script.ofTheBystander());
+            script.skip(DAY_MS);
+        }
+        script.grow();
+        sealAfter(script, 250 - DAYS);
+        assertThat(attemptFiles(script, CHILD)).containsOnly((long) DAYS);
+
+        script.world.node(1).kill();
+        sealAfter(script, 20);
+        script.world.node(1).start();
+        script.operator.want(2);
+        script.operator.awaitEnd();
+        sealAfter(script, 2);
+
+        // The three days that its first export may need, and one before them.
+        assertThat(attemptFiles(script, CHILD)).containsOnly(4L);
+        assertThat(attemptFiles(script, ShardId.click(3))).containsOnly(1L);
+        assertThat(attemptFiles(script, PARENT)).containsOnly((long) DAYS);
+        assertThat(attemptFiles(script, BYSTANDER)).containsOnly((long) DAYS);
+        script.send(script.moving());
+        script.send(script.ofTheBystander());
+        script.schedule.audit(script.schedule.sealAll());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ids-", "histories-", "attempts-", "manifest-"})
+    void aFileThatAllItsReplicasLoseComesBack(String prefix) throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        Attempt old = script.send(script.moving());
+        Attempt voided = script.sendVoid(script.send(script.moving()));
+        script.skip(2 * DAY_MS);
+        script.grow();
+        script.pass(2000);
+        List<Member> members = script.world.group(CHILD).members();
+        String lost = members.getFirst().disk().files().list().stream()
+                .filter(name -> name.startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+
+        script.world.nodes().forEach(Node::expectDamagedFiles);
+        for (Member member : members) {
+            member.node().dataDisk().delete(CHILD + "/files/" + lost);
+        }
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+
+        script.sendVoid(old);
+        script.sendVoid(voided);
+        script.end();
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "FOLLOWER.*")
+    void aWrongDecisionOfTheParentIsMendedInTheChildToo(WrongDecision fault) {
+        AtomicBoolean strikes = new AtomicBoolean();
+        HandOverScript script = new HandOverScript(real ->
+                (context, checkpoint) -> (context.shard().equals(PARENT)
+                                ? fault.in(Product.clicks(context.node(), new ParquetArchive()), _ -> strikes.get())
+                                : real)
+                        .open(context, checkpoint));
+        script.world.nodes().forEach(Node::noteWrongDecisions);
+        script.world.nodes().forEach(Node::noteWrongState);
+        Attempt repeated = script.send(script.moving());
+        Attempt voided = script.send(script.moving());
+        script.inspector.ask(PARENT, new SaveCheckpoint());
+        strikes.set(true);
+        script.send(repeated);
+        script.send(script.moving());
+        script.sendVoid(voided);
+        script.pass(1000);
+        strikes.set(false);
+        script.grow();
+
+        long endMs = script.schedule.sealAll();
+        script.pass(10_000);
+
+        List<Truth> truths = script.schedule.truths(endMs);
+        script.schedule.auditBills(endMs);
+        new StoryAudit(script.inspector).run(truths, endMs, Integer.MAX_VALUE);
+        assertThat(script.world.nodes().stream()
+                        .flatMap(node -> node.report().mends().stream())
+                        .map(Object::toString))
+                .anyMatch(mend -> mend.contains(CHILD.toString()))
+                .noneMatch(mend -> mend.contains("not all could be mended"));
+    }
+
+    private static void sealAfter(HandOverScript script, int days) {
+        BillingCalendar calendar = script.world.spec().calendar();
+        int first = calendar.firstUncutPeriod(script.schedule.time().nowMs());
+        script.skip(days * DAY_MS);
+        for (int period = first; period < first + days; period++) {
+            script.inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
+        }
+        script.pass(25_000);
+    }
+
+    /** How many each replica has. */
+    private static List<Long> attemptFiles(HandOverScript script, ShardId shard) {
+        return script.world.group(shard).members().stream()
+                .map(member -> member.disk().files().list().stream()
+                        .filter(name -> name.startsWith("attempts-"))
+                        .count())
+                .toList();
+    }
+}
