@@ -68,13 +68,13 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     /** A {@code ClickEntry}, or another entry's record. */
     static Object decode(byte[] bytes) {
         Header header = Header.read(bytes, 0);
-        if (!header.equals(WRITES) && !header.equals(ROW_WRITES)) {
+        if (!header.id().equals(WRITES.id())) {
             return Wire.decode(bytes, Object.class);
         }
         int start = WRITES.sizeBytes() + Integer.BYTES;
         int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
         Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end));
-        return header.equals(WRITES)
+        return header.version() == WRITES.version()
                 ? new ClickEntry(writes, bytes, end)
                 : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
     }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.Partitions;
@@ -20,11 +21,13 @@ record OwnIds(ShardId shard, Ownership ownership) {
 
     boolean include(AttemptRows row) {
         KeyRange keys = ownership.keys();
-        while (row.next()) {
-            if (!keys.contains(Partitions.keyOfPackedId(row.array(), row.start()))) {
-                return false;
-            }
-        }
+        int[] starts = new int[AttemptColumns.CAPACITY];
+ for (int run = row.nextRun(starts.length); run > 0; run = row.nextRun(starts.length)) {
+ row.readStarts(starts, 0);
+ for (int i = 0; i < run; i++) {
+ if (!keys.contains(Partitions.keyOfPackedId(row.array(), starts[i]))) {
+ return false;
+ } } }
         return true;
     }
 

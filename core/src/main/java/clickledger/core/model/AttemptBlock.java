@@ -131,27 +131,46 @@ final class AttemptBlock {
         }
     }
 
-    int sourceLength(int row) {
+    private int sourceLength(int row) {
         return (int) value(SOURCE_LENGTH, row) - 1;
     }
 
-    /** Appends the row's source, and tells its length, which may be {@link AttemptRows#NO_SOURCE}. */
-    int readSource(int row, ByteWriter into) {
-        if (row < suffixRow) {
+    void readSources(int firstRow, int count, ByteWriter texts, int[] lengths) {
+        if (firstRow < suffixRow) {
             suffixRow = 0;
             suffixAt = prefixStart + prefixLength;
         }
-        for (; suffixRow < row; suffixRow++) {
+        for (; suffixRow < firstRow; suffixRow++) {
             suffixAt += Math.max(0, sourceLength(suffixRow) - prefixLength);
         }
-        int length = sourceLength(suffixRow++);
-        if (length != AttemptRows.NO_SOURCE) {
-            into.writeFew(bytes, prefixStart, prefixLength);
-            into.writeFew(bytes, suffixAt, length - prefixLength);
-            suffixAt += length - prefixLength;
-        }
-        return length;
-    }
+        int room = Long.BYTES + count;
+ for (int i = 0; i < count; i++) {
+ lengths[i] = sourceLength(firstRow + i);
+ room += lengths[i];
+ }
+ int to = texts.extend(room);
+ byte[] into = texts.array();
+ int from = suffixAt;
+ for (int i = 0; i < count; i++) {
+ if (lengths[i] != AttemptRows.NO_SOURCE) {
+ to = copy(bytes, from, lengths[i] - prefixLength, into, copy(bytes, prefixStart, prefixLength, into, to));
+ from += lengths[i] - prefixLength;
+ }
+ }
+ texts.truncate(to);
+ suffixRow += count;
+ suffixAt = from;
+ }
+
+ /** It reads and writes a word at least, and tells where the copy ends. */
+ static int copy(byte[] from, int start, int length, byte[] into, int at) {
+ if (length <= Long.BYTES) {
+ WORDS.set(into, at, (long) WORDS.get(from, start));
+ } else {
+ System.arraycopy(from, start, into, at, length);
+ }
+ return at + length;
+ }
 
     /** See {@link AttemptRows#plainBytes}. */
     int plainBytes() {

@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import clickledger.core.model.AttemptRows.Field;
 import static clickledger.core.model.AttemptBlock.COLUMNS;
 import static clickledger.core.model.AttemptBlock.SOURCE_LENGTH;
 import static clickledger.core.model.AttemptBlock.WORDS;
@@ -18,7 +19,12 @@ public final class AttemptPacker {
     // The rows that are in no block yet.
     private final ByteWriter ids = new ByteWriter(0);
     private final ByteWriter sources = new ByteWriter(0);
-    private final long[][] columns;
+    private final long[] advertiserIds;
+ private final long[] adIds;
+ private final long[] eventTimesMs;
+ private final long[] costsMicros;
+ private final long[] sourceLengths;
+ private final long[][] columns;
     private int rows;
     private int idLength;
 
@@ -31,7 +37,11 @@ public final class AttemptPacker {
 
     AttemptPacker(int expectedRows) {
         columns = new long[COLUMNS][Math.clamp(expectedRows, 1, AttemptBlock.MAX_ROWS)];
-    }
+ advertiserIds = columns[Field.ADVERTISER_ID.column];
+ adIds = columns[Field.AD_ID.column];
+ eventTimesMs = columns[Field.EVENT_TIME_MS.column];
+ costsMicros = columns[Field.COST_MICROS.column];
+ sourceLengths = columns[SOURCE_LENGTH]; }
 
     /**
      * Adds an attempt.
@@ -53,12 +63,12 @@ public final class AttemptPacker {
         idLength = row == 0 || length == idLength ? length : AttemptBlock.VARIED;
         ids.writeFew(texts, idStart, length);
         sources.writeFew(texts, sourceStart, Math.max(0, sourceLength));
-        columns[0][row] = advertiserId;
-        columns[1][row] = adId;
-        columns[2][row] = eventTimeMs;
-        columns[3][row] = costMicros;
-        columns[SOURCE_LENGTH][row] = sourceLength + 1L;
-        if (rows == columns[0].length) {
+        advertiserIds[row] = advertiserId;
+ adIds[row] = adId;
+ eventTimesMs[row] = eventTimeMs;
+ costsMicros[row] = costMicros;
+ sourceLengths[row] = sourceLength + 1L;
+ if (rows == sourceLengths.length) {
             endBlock();
         }
     }
@@ -131,24 +141,40 @@ public final class AttemptPacker {
         widths[column] = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
     }
 
-    /** Stores a whole word for each value, because a test for a full one would be mispredicted. */
+    
     private void writeColumn(long[] values, long base, int width) {
         int count = rows;
         int size = AttemptBlock.columnBytes(count, width);
         int start = blocks.extend(size + Long.BYTES);
         byte[] into = blocks.array();
-        long carried = width == Long.SIZE ? 0 : -1;
-        long word = 0;
-        for (int row = 0, bit = 0; row < count; row++, bit += width) {
-            word |= (values[row] - base) << (bit & 7);
-            WORDS.set(into, start + (bit >>> 3), word);
-            word = word >>> (((bit & 7) + width) & ~7) & carried;
-        }
+        if (width == Long.SIZE) {
+ for (int row = 0; row < count; row++) {
+ WORDS.set(into, start + row * Long.BYTES, values[row] - base);
+ }
+ } else if (width > 0) {
+ int bit = 0;
+ int row = 0;
+ long word = 0;
+ for (int pairsEnd = 2 * width <= MAX_PACKED_WIDTH ? count - 1 : 0; row < pairsEnd; row += 2, bit += 2 * width) {
+ word = put(word, (values[row] - base) | (values[row + 1] - base) << width, 2 * width, into, start, bit);
+ }
+ for (; row < count; row++, bit += width) {
+ word = put(word, values[row] - base, width, into, start, bit);
+ }
+ }
         blocks.truncate(start + size);
     }
 
-    private long rowsWithSources() {
-        long[] lengths = columns[SOURCE_LENGTH];
+    /**
+ * Stores a whole word each time, because a test for a full one would be mispredicted. It takes and returns the bits of the byte that is begun.
+ */
+ private static long put(long begun, long value, int width, byte[] into, int start, int bit) {
+ long word = begun | value << (bit & 7);
+ WORDS.set(into, start + (bit >>> 3), word);
+ return word >>> (((bit & 7) + width) & ~7);
+ }
+
+ private long rowsWithSources() { long[] lengths = sourceLengths;
         long count = 0;
         for (int row = 0; row < rows; row++) {
             count += -lengths[row] >>> (Long.SIZE - 1);
@@ -157,8 +183,7 @@ public final class AttemptPacker {
     }
 
     /** Of the rows that have a source. The sources must be followed by a spare word. */
-    private int commonPrefixLength() {
-        long[] lengths = columns[SOURCE_LENGTH];
+    private int commonPrefixLength() { long[] lengths = sourceLengths;
         byte[] texts = sources.array();
         long first = (long) WORDS.get(texts, 0);
         long differences = 0;
@@ -179,15 +204,18 @@ public final class AttemptPacker {
     }
 
     private void writeSources(int prefixLength) {
-        long[] lengths = columns[SOURCE_LENGTH];
+        long[] lengths = sourceLengths;
         byte[] texts = sources.array();
         blocks.write(texts, 0, prefixLength);
-        for (int row = 0, at = 0; row < rows; row++) {
+        int end = blocks.extend(sources.size());
+        byte[] into = blocks.array();
+        for (int row = 0, at = prefixLength; row < rows; row++) {
             int length = (int) lengths[row] - 1;
             if (length != AttemptRows.NO_SOURCE) {
-                blocks.writeFew(texts, at + prefixLength, length - prefixLength);
+                end = AttemptBlock.copy(texts, at, length - prefixLength, into, end);
                 at += length;
             }
         }
+        blocks.truncate(end);
     }
 }

@@ -24,7 +24,7 @@ public final class AttemptRows {
         EVENT_TIME_MS(2),
         COST_MICROS(3);
 
-        private final int column;
+        final int column;
 
         Field(int column) {
             this.column = column;
@@ -155,8 +155,9 @@ public final class AttemptRows {
 
     public @Nullable String source() {
         ByteWriter utf8 = new ByteWriter(0);
-        int length = block.readSource(row, utf8);
-        return length == NO_SOURCE ? null : new String(utf8.array(), 0, length, UTF_8);
+        int[] length = new int[1];
+ block.readSources(row, 1, utf8, length);
+ return length[0] == NO_SOURCE ? null : new String(utf8.array(), 0, length[0], UTF_8);
     }
 
     public Attempt toAttempt() {
@@ -176,8 +177,6 @@ public final class AttemptRows {
 
     /** Appends the run's sources as UTF-8, and gives each one's length or {@link #NO_SOURCE}. */
     public void readSources(ByteWriter texts, int[] lengths) {
-        for (int each = row; each < nextRow; each++) {
-            lengths[each - row] = block.readSource(each, texts);
-        }
+        block.readSources(row, nextRow - row, texts, lengths);
     }
 }

@@ -36,18 +36,13 @@ final class ClickPart extends Part {
         AttemptPacker packer = requireNonNullElseGet(IDLE_PACKER.get(), AttemptPacker::new);
         // A packer that fails halfway must not give its rows to the next message.
         IDLE_PACKER.set(null);
-        long sum = 0;
-        long indexedSum = 0;
+        EntryDigest digest = EntryDigest.NONE;
         int count = 0;
         for (ClickPart part : parts) {
-            ParsedClicks clicks = requireNonNull(part.clicks);
-            for (int item = 0; item < part.items(); item++, count++) {
-                long digest = clicks.packInto(packer, part.indexOf(item));
-                sum += digest;
-                indexedSum += count * digest;
-            }
+            digest = digest.followedBy(requireNonNull(part.clicks).packInto(packer, part), count);
+ count += part.items();
         }
-        StoreAttempts message = new StoreAttempts(packer.finish(), count, new EntryDigest(sum, indexedSum));
+        StoreAttempts message = new StoreAttempts(packer.finish(), count, digest);
         IDLE_PACKER.set(packer);
         for (ClickPart part : parts) {
             part.clicks = null;

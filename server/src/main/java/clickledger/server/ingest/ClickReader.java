@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.model.ClickIds;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.archive.EntryDigest;
@@ -27,10 +28,10 @@ final class ClickReader extends ItemReader<ClickPart> {
     /** Where a request's clicks differ more often than this, learning their layouts costs more than it saves. */
     private static final int MAX_LAYOUTS_LEARNED = 4;
 
-    /** A little less than a click with a UUID and no source takes. */
-    private static final int USUAL_JSON_BYTES = 128;
+    /** A little less than a click takes besides its id and its source. */
+ private static final int OTHER_JSON_BYTES = 88;
 
-    private static final int SPARE_ITEMS = 8;
+    private static final int SPARE_ITEMS = 12;
 
     private final String currency;
     private final KnownLayouts layouts;
@@ -101,11 +102,13 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     @Override
     ClickPart newPart(int bodyBytes, int shards) {
-        int expected = Math.min(ParsedBatch.MAX_ITEMS, bodyBytes / USUAL_JSON_BYTES + 1);
-        if (clicks == null) {
-            clicks = new ParsedClicks(expected);
-        }
-        return new ClickPart(clicks, expected / shards + SPARE_ITEMS);
+        // Sizes go by the request's first sound click.
+ if (clicks == null) {
+ int sourceBytes = Math.max(0, source.length());
+ int expected = bodyBytes / (OTHER_JSON_BYTES + clickId.length() + sourceBytes) + 1;
+ clicks = new ParsedClicks(Math.min(ParsedBatch.MAX_ITEMS, expected), ClickIds.likelyPackedLength(clickId.length()) + sourceBytes);
+ }
+ return new ClickPart(clicks, Math.min(clicks.room(), clicks.room() / shards + SPARE_ITEMS));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.ClickIds;
@@ -18,16 +19,19 @@ final class ParsedClicks {
 
     private static final int CLICK_LONGS = 6;
 
-    /** A packed UUID and a short source. */
-    private static final int USUAL_TEXT_BYTES = 24;
+    
 
     private final ByteWriter texts;
     private long[] fields;
 
-    ParsedClicks(int expected) {
+    ParsedClicks(int expected, int textBytesEach) {
         fields = new long[expected * CLICK_LONGS];
-        texts = new ByteWriter(expected * USUAL_TEXT_BYTES);
-    }
+        texts = new ByteWriter(expected * textBytesEach);
+ }
+
+ int room() {
+ return fields.length / CLICK_LONGS;
+ }
 
     /** The source's length may be {@link clickledger.core.model.AttemptRows#NO_SOURCE}. Tells the size of the click's texts. */
     int put(
@@ -56,19 +60,18 @@ final class ParsedClicks {
         return texts.size() - start;
     }
 
-    /** Returns the click's digest. */
-    long packInto(AttemptPacker packer, int index) {
-        int at = index * CLICK_LONGS;
-        int start = (int) (fields[at + TEXTS] >>> Integer.SIZE);
-        packer.add(
-                texts.array(),
-                start,
-                fields[at + ADVERTISER],
-                fields[at + AD],
-                fields[at + EVENT_TIME],
-                fields[at + COST],
-                start + ClickIds.packedLength(texts.array(), start),
-                (int) fields[at + TEXTS]);
-        return fields[at + DIGEST];
-    }
+    /** Packs the part's clicks, and returns their digest. */
+ EntryDigest packInto(AttemptPacker packer, Part part) {
+ long sum = 0;
+ long indexedSum = 0;
+ for (int item = 0, items = part.items(); item < items; item++) {
+ int at = part.indexOf(item) * CLICK_LONGS;
+ int start = (int) (fields[at + TEXTS] >>> Integer.SIZE);
+ packer.add(texts.array(), start, fields[at + ADVERTISER], fields[at + AD], fields[at + EVENT_TIME], fields[at + COST], start + ClickIds.packedLength(texts.array(), start), (int) fields[at + TEXTS]);
+ sum += fields[at + DIGEST];
+ indexedSum += item * fields[at + DIGEST];
+ }
+ return new EntryDigest(sum, indexedSum);
+ }
+ 
 }

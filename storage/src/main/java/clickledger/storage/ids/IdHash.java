@@ -31,17 +31,26 @@ final class IdHash {
     }
 
     long of(byte[] packed, int offset) {
+ long state = ClickIds.isUuid(packed, offset) ? step(rightKey, Words.get(packed, offset + 1), Words.get(packed, offset + 1 + Long.BYTES)) : stateOfText(packed, offset);
+ return fold(state ^ finalKey, GOLDEN_RATIO) & mask;
+ }
+
+ private long stateOfText(byte[] packed, int offset) {
         int end = offset + ClickIds.packedLength(packed, offset);
         long state = rightKey + packed[offset] * GOLDEN_RATIO;
         int at = offset + 1;
         for (; at + 2 * Long.BYTES <= end; at += 2 * Long.BYTES) {
-            state = fold(Words.get(packed, at) ^ leftKey, Words.get(packed, at + Long.BYTES) ^ state);
+            state = step(state, Words.get(packed, at), Words.get(packed, at + Long.BYTES));
         }
         if (at < end) {
-            state = fold(Words.get(packed, at, end) ^ leftKey, Words.get(packed, at + Long.BYTES, end) ^ state);
-        }
-        return fold(state ^ finalKey, GOLDEN_RATIO) & mask;
-    }
+            state = step(state, Words.get(packed, at, end), Words.get(packed, at + Long.BYTES, end));
+ }
+ return state;
+ }
+
+ private long step(long state, long first, long second) {
+ return fold(first ^ leftKey, second ^ state);
+ }
 
     private static long fold(long left, long right) {
         return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
