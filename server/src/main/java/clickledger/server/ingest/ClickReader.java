@@ -58,7 +58,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     @Override
     void beginItem() {
         super.beginItem();
-        clearSource();
+ source.setAbsent();
     }
 
     @Override
@@ -128,8 +128,8 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     /** A value that is not plain stops short of the next piece, and nothing fits at {@code declined}. */
     private int read(ClickLayout layout, JsonBytes json, int start) {
-        clearSource();
-        int at = start;
+        source.setAbsent();
+ int at = start;
         for (ClickLayout piece = layout; piece != null; piece = piece.next()) {
             if (!piece.isAt(json, at)) {
                 return json.declined;
@@ -161,7 +161,5 @@ final class ClickReader extends ItemReader<ClickPart> {
                 && source.length() <= MAX_SOURCE_CHARACTERS;
     }
 
-    private void clearSource() {
-        source.set(source.array(), 0, AttemptRows.NO_SOURCE);
-    }
+    
 }

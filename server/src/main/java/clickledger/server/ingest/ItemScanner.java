@@ -63,20 +63,19 @@ final class ItemScanner implements JsonValue {
     }
 
     private boolean scanLines(int start) {
-        for (int at = json.skipBlanks(start); at < end; at = json.skipBlanks(at)) {
-            if (isLineEnd(at)) {
-                at++;
-                continue;
-            }
-            at = scanItem(at);
-            if (at > end) {
-                return false;
-            }
-        }
-        return true;
+        int at = start;
+ while (at < end) {
+ at = body[at] == '{' ? scanItem(at) : skipBetweenLines(at);
+ }
+ return at <= end;
     }
 
-    private boolean isLineEnd(int at) {
+    private int skipBetweenLines(int from) {
+ int at = isLineEnd(from) ? from + 1 : json.skipBlanks(from);
+ return at > from ? at : json.declined;
+ }
+
+ private boolean isLineEnd(int at) {
         return at >= end || body[at] == '\n' || body[at] == '\r';
     }
 
@@ -91,7 +90,7 @@ final class ItemScanner implements JsonValue {
                 reader.learnLayout(json, start);
             }
         }
-        if (stop > end || (json.inOneLine && !isLineEnd(json.skipBlanks(stop)))) {
+        if (stop > end || (json.inOneLine && body[stop] != '\n' && !isLineEnd(json.skipBlanks(stop)))) {
             return json.declined;
         }
         batch.add(fault);

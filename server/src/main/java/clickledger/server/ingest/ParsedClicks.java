@@ -24,6 +24,10 @@ final class ParsedClicks {
     private final ByteWriter texts;
     private long[] fields;
 
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     ParsedClicks(int expected, int textBytesEach) {
         fields = new long[expected * CLICK_LONGS];
         texts = new ByteWriter(expected * textBytesEach);
@@ -62,6 +66,7 @@ final class ParsedClicks {
 
     /** Packs the part's clicks, and returns their digest. */
  EntryDigest packInto(AttemptPacker packer, Part part) {
+ touch(part);
  long sum = 0;
  long indexedSum = 0;
  for (int item = 0, items = part.items(); item < items; item++) {
@@ -71,7 +76,16 @@ final class ParsedClicks {
  sum += fields[at + DIGEST];
  indexedSum += item * fields[at + DIGEST];
  }
- return new EntryDigest(sum, indexedSum);
+ return new EntryDigest(sum, indexedSum); }
+
+ /** The clicks may have left the cache while the round went on. In so short a loop their misses overlap. */
+ private void touch(Part part) {
+ long sum = 0;
+ for (int item = 0, items = part.items(); item < items; item++) {
+ int at = part.indexOf(item) * CLICK_LONGS;
+ sum += fields[at] + texts.array()[(int) (fields[at + TEXTS] >>> Integer.SIZE)];
+ }
+ touched = sum;
  }
  
 }

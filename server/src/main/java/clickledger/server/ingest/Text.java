@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.model.AttemptRows;
 /** A field's text as UTF-8. It lies in the body where it can, since a copy costs as much as finding it does. */
 final class Text {
     private static final byte[] EMPTY = {};
@@ -19,7 +20,12 @@ final class Text {
         length = count;
     }
 
-    /** Makes it the start of an array of its own, which the caller fills. */
+    void setAbsent() {
+ offset = 0;
+ length = AttemptRows.NO_SOURCE;
+ }
+
+ /** Makes it the start of an array of its own, which the caller fills. */
     byte[] fill(int count) {
         if (own.length < count) {
             own = new byte[2 * count];

@@ -21,8 +21,10 @@ import java.util.stream.Stream;
  * words usual, rfc3339, longids, longsources, wide, quoted, array, spaces, extra, mixed and single.
  */
 final class ParserBenchmark {
-    private static final int CLICKS = 6000;
-    private static final int PASSES = 10;
+    /** Of one round of messages. With ten times as many they have left the caches before they are packed. */
+ private static final int CLICKS = Integer.getInteger("clicks", 6000);
+
+    private static final int PASSES = Math.max(1, 60_000 / CLICKS);
     private static final int ROUNDS = 211;
     private static final ShardMap MAP = ShardMap.initial(3, 1);
 

@@ -49,7 +49,7 @@ final class WaitingDay {
     }
 
     boolean contains(int fingerprint) {
-        return (filter[wordOf(fingerprint)] & 1L << fingerprint) != 0
+        return filtered > 0 && (~filter[wordOf(fingerprint)] & bitsOf(fingerprint)) == 0
                 && (counts == null || counts.containsKey(fingerprint));
     }
 
@@ -60,10 +60,16 @@ final class WaitingDay {
     }
 
     private void addToFilter(int fingerprint) {
-        filter[wordOf(fingerprint)] |= 1L << fingerprint;
+        filter[wordOf(fingerprint)] |= bitsOf(fingerprint);
     }
 
-    private int wordOf(int fingerprint) {
+    /** With one bit, one click in twenty passed the filter. */
+ private static long bitsOf(int fingerprint) {
+ int mixed = fingerprint * 0x9E3779B9;
+ return 1L << fingerprint | 1L << (mixed >>> 26) | 1L << (mixed >>> 20);
+ }
+
+ private int wordOf(int fingerprint) {
         return fingerprint >>> 6 & (filter.length - 1);
     }
 }
