@@ -22,12 +22,14 @@ record OwnIds(ShardId shard, Ownership ownership) {
     boolean include(AttemptRows row) {
         KeyRange keys = ownership.keys();
         int[] starts = new int[AttemptColumns.CAPACITY];
- for (int run = row.nextRun(starts.length); run > 0; run = row.nextRun(starts.length)) {
- row.readStarts(starts, 0);
- for (int i = 0; i < run; i++) {
- if (!keys.contains(Partitions.keyOfPackedId(row.array(), starts[i]))) {
- return false;
- } } }
+        for (int run = row.nextRun(starts.length); run > 0; run = row.nextRun(starts.length)) {
+            row.readStarts(starts, 0);
+            for (int i = 0; i < run; i++) {
+                if (!keys.contains(Partitions.keyOfPackedId(row.array(), starts[i]))) {
+                    return false;
+                }
+            }
+        }
         return true;
     }
 

@@ -144,33 +144,34 @@ final class AttemptBlock {
             suffixAt += Math.max(0, sourceLength(suffixRow) - prefixLength);
         }
         int room = Long.BYTES + count;
- for (int i = 0; i < count; i++) {
- lengths[i] = sourceLength(firstRow + i);
- room += lengths[i];
- }
- int to = texts.extend(room);
- byte[] into = texts.array();
- int from = suffixAt;
- for (int i = 0; i < count; i++) {
- if (lengths[i] != AttemptRows.NO_SOURCE) {
- to = copy(bytes, from, lengths[i] - prefixLength, into, copy(bytes, prefixStart, prefixLength, into, to));
- from += lengths[i] - prefixLength;
- }
- }
- texts.truncate(to);
- suffixRow += count;
- suffixAt = from;
- }
+        for (int i = 0; i < count; i++) {
+            lengths[i] = sourceLength(firstRow + i);
+            room += lengths[i];
+        }
+        int to = texts.extend(room);
+        byte[] into = texts.array();
+        int from = suffixAt;
+        for (int i = 0; i < count; i++) {
+            if (lengths[i] != AttemptRows.NO_SOURCE) {
+                to = copy(
+                        bytes, from, lengths[i] - prefixLength, into, copy(bytes, prefixStart, prefixLength, into, to));
+                from += lengths[i] - prefixLength;
+            }
+        }
+        texts.truncate(to);
+        suffixRow += count;
+        suffixAt = from;
+    }
 
- /** It reads and writes a word at least, and tells where the copy ends. */
- static int copy(byte[] from, int start, int length, byte[] into, int at) {
- if (length <= Long.BYTES) {
- WORDS.set(into, at, (long) WORDS.get(from, start));
- } else {
- System.arraycopy(from, start, into, at, length);
- }
- return at + length;
- }
+    /** It reads and writes a word at least, and tells where the copy ends. */
+    static int copy(byte[] from, int start, int length, byte[] into, int at) {
+        if (length <= Long.BYTES) {
+            WORDS.set(into, at, (long) WORDS.get(from, start));
+        } else {
+            System.arraycopy(from, start, into, at, length);
+        }
+        return at + length;
+    }
 
     /** See {@link AttemptRows#plainBytes}. */
     int plainBytes() {

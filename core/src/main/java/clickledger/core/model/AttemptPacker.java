@@ -1,12 +1,12 @@
 package clickledger.core.model;
 
-import clickledger.core.model.AttemptRows.Field;
 import static clickledger.core.model.AttemptBlock.COLUMNS;
 import static clickledger.core.model.AttemptBlock.SOURCE_LENGTH;
 import static clickledger.core.model.AttemptBlock.WORDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows.Field;
 import java.util.Arrays;
 
 /** Gathers attempts, and packs them as the blocks of columns that {@link AttemptRows} reads. It can be used again and again. */
@@ -20,11 +20,11 @@ public final class AttemptPacker {
     private final ByteWriter ids = new ByteWriter(0);
     private final ByteWriter sources = new ByteWriter(0);
     private final long[] advertiserIds;
- private final long[] adIds;
- private final long[] eventTimesMs;
- private final long[] costsMicros;
- private final long[] sourceLengths;
- private final long[][] columns;
+    private final long[] adIds;
+    private final long[] eventTimesMs;
+    private final long[] costsMicros;
+    private final long[] sourceLengths;
+    private final long[][] columns;
     private int rows;
     private int idLength;
 
@@ -37,11 +37,12 @@ public final class AttemptPacker {
 
     AttemptPacker(int expectedRows) {
         columns = new long[COLUMNS][Math.clamp(expectedRows, 1, AttemptBlock.MAX_ROWS)];
- advertiserIds = columns[Field.ADVERTISER_ID.column];
- adIds = columns[Field.AD_ID.column];
- eventTimesMs = columns[Field.EVENT_TIME_MS.column];
- costsMicros = columns[Field.COST_MICROS.column];
- sourceLengths = columns[SOURCE_LENGTH]; }
+        advertiserIds = columns[Field.ADVERTISER_ID.column];
+        adIds = columns[Field.AD_ID.column];
+        eventTimesMs = columns[Field.EVENT_TIME_MS.column];
+        costsMicros = columns[Field.COST_MICROS.column];
+        sourceLengths = columns[SOURCE_LENGTH];
+    }
 
     /**
      * Adds an attempt.
@@ -64,11 +65,11 @@ public final class AttemptPacker {
         ids.writeFew(texts, idStart, length);
         sources.writeFew(texts, sourceStart, Math.max(0, sourceLength));
         advertiserIds[row] = advertiserId;
- adIds[row] = adId;
- eventTimesMs[row] = eventTimeMs;
- costsMicros[row] = costMicros;
- sourceLengths[row] = sourceLength + 1L;
- if (rows == sourceLengths.length) {
+        adIds[row] = adId;
+        eventTimesMs[row] = eventTimeMs;
+        costsMicros[row] = costMicros;
+        sourceLengths[row] = sourceLength + 1L;
+        if (rows == sourceLengths.length) {
             endBlock();
         }
     }
@@ -141,40 +142,42 @@ public final class AttemptPacker {
         widths[column] = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
     }
 
-    
     private void writeColumn(long[] values, long base, int width) {
         int count = rows;
         int size = AttemptBlock.columnBytes(count, width);
         int start = blocks.extend(size + Long.BYTES);
         byte[] into = blocks.array();
         if (width == Long.SIZE) {
- for (int row = 0; row < count; row++) {
- WORDS.set(into, start + row * Long.BYTES, values[row] - base);
- }
- } else if (width > 0) {
- int bit = 0;
- int row = 0;
- long word = 0;
- for (int pairsEnd = 2 * width <= MAX_PACKED_WIDTH ? count - 1 : 0; row < pairsEnd; row += 2, bit += 2 * width) {
- word = put(word, (values[row] - base) | (values[row + 1] - base) << width, 2 * width, into, start, bit);
- }
- for (; row < count; row++, bit += width) {
- word = put(word, values[row] - base, width, into, start, bit);
- }
- }
+            for (int row = 0; row < count; row++) {
+                WORDS.set(into, start + row * Long.BYTES, values[row] - base);
+            }
+        } else if (width > 0) {
+            int bit = 0;
+            int row = 0;
+            long word = 0;
+            for (int pairsEnd = 2 * width <= MAX_PACKED_WIDTH ? count - 1 : 0;
+                    row < pairsEnd;
+                    row += 2, bit += 2 * width) {
+                word = put(word, (values[row] - base) | (values[row + 1] - base) << width, 2 * width, into, start, bit);
+            }
+            for (; row < count; row++, bit += width) {
+                word = put(word, values[row] - base, width, into, start, bit);
+            }
+        }
         blocks.truncate(start + size);
     }
 
     /**
- * Stores a whole word each time, because a test for a full one would be mispredicted. It takes and returns the bits of the byte that is begun.
- */
- private static long put(long begun, long value, int width, byte[] into, int start, int bit) {
- long word = begun | value << (bit & 7);
- WORDS.set(into, start + (bit >>> 3), word);
- return word >>> (((bit & 7) + width) & ~7);
- }
+     * Stores a whole word each time, because a test for a full one would be mispredicted. It takes and returns the bits of the byte that is begun.
+     */
+    private static long put(long begun, long value, int width, byte[] into, int start, int bit) {
+        long word = begun | value << (bit & 7);
+        WORDS.set(into, start + (bit >>> 3), word);
+        return word >>> (((bit & 7) + width) & ~7);
+    }
 
- private long rowsWithSources() { long[] lengths = sourceLengths;
+    private long rowsWithSources() {
+        long[] lengths = sourceLengths;
         long count = 0;
         for (int row = 0; row < rows; row++) {
             count += -lengths[row] >>> (Long.SIZE - 1);
@@ -183,7 +186,8 @@ public final class AttemptPacker {
     }
 
     /** Of the rows that have a source. The sources must be followed by a spare word. */
-    private int commonPrefixLength() { long[] lengths = sourceLengths;
+    private int commonPrefixLength() {
+        long[] lengths = sourceLengths;
         byte[] texts = sources.array();
         long first = (long) WORDS.get(texts, 0);
         long differences = 0;

@@ -156,8 +156,8 @@ public final class AttemptRows {
     public @Nullable String source() {
         ByteWriter utf8 = new ByteWriter(0);
         int[] length = new int[1];
- block.readSources(row, 1, utf8, length);
- return length[0] == NO_SOURCE ? null : new String(utf8.array(), 0, length[0], UTF_8);
+        block.readSources(row, 1, utf8, length);
+        return length[0] == NO_SOURCE ? null : new String(utf8.array(), 0, length[0], UTF_8);
     }
 
     public Attempt toAttempt() {

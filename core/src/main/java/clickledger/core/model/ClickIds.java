@@ -96,10 +96,10 @@ public final class ClickIds {
     }
 
     public static int likelyPackedLength(int textLength) {
- return 1 + (textLength == UUID_LENGTH ? UUID_BYTES : textLength);
- }
+        return 1 + (textLength == UUID_LENGTH ? UUID_BYTES : textLength);
+    }
 
- /** Writes the id's text at {@code intoOffset} and returns its length. */
+    /** Writes the id's text at {@code intoOffset} and returns its length. */
     public static int unpack(byte[] packed, int offset, byte[] into, int intoOffset) {
         int tag = packed[offset] & 0xFF;
         if (tag != 0) {

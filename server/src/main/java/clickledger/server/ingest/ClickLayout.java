@@ -37,7 +37,9 @@ record ClickLayout(
     private record Span(int start, int length, Value value, int field) {}
 
     boolean isAt(JsonBytes json, int at) {
-        return (json.wordAt(at) & firstMask) == first && (json.wordAt(at + Long.BYTES) & secondMask) == second && (thirdMask == 0 || (json.wordAt(at + 2 * Long.BYTES) & thirdMask) == third);
+        return (json.wordAt(at) & firstMask) == first
+                && (json.wordAt(at + Long.BYTES) & secondMask) == second
+                && (thirdMask == 0 || (json.wordAt(at + 2 * Long.BYTES) & thirdMask) == third);
     }
 
     /** Of a click that the {@link ItemScanner} has read, and that was sound. Null if it has too many pieces. */

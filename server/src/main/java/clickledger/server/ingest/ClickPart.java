@@ -40,7 +40,7 @@ final class ClickPart extends Part {
         int count = 0;
         for (ClickPart part : parts) {
             digest = digest.followedBy(requireNonNull(part.clicks).packInto(packer, part), count);
- count += part.items();
+            count += part.items();
         }
         StoreAttempts message = new StoreAttempts(packer.finish(), count, digest);
         IDLE_PACKER.set(packer);

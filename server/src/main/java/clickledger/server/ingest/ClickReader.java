@@ -1,10 +1,9 @@
 package clickledger.server.ingest;
 
-import clickledger.core.model.ClickIds;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import clickledger.core.model.Partitions;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.ClickLayout.Value;
@@ -29,7 +28,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int MAX_LAYOUTS_LEARNED = 4;
 
     /** A little less than a click takes besides its id and its source. */
- private static final int OTHER_JSON_BYTES = 88;
+    private static final int OTHER_JSON_BYTES = 88;
 
     private static final int SPARE_ITEMS = 12;
 
@@ -37,7 +36,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     private final KnownLayouts layouts;
     private int layoutsLearned;
 
-    /** The place among the known layouts of the one that fitted last. */
+    /** As {@link KnownLayouts#fitted}, for this request. */
     private int fitted;
 
     private @Nullable ParsedClicks clicks;
@@ -53,12 +52,13 @@ final class ClickReader extends ItemReader<ClickPart> {
         super(FIELDS);
         this.currency = currency;
         this.layouts = layouts;
+        fitted = layouts.fitted;
     }
 
     @Override
     void beginItem() {
         super.beginItem();
- source.setAbsent();
+        source.setAbsent();
     }
 
     @Override
@@ -80,7 +80,10 @@ final class ClickReader extends ItemReader<ClickPart> {
             place = place < known.length ? place : 0;
             int end = read(known[place], json, start);
             if (end != json.declined) {
-                fitted = place;
+                if (place != fitted) {
+                    fitted = place;
+                    layouts.fitted = place;
+                }
                 return isSound() ? end : json.declined;
             }
         }
@@ -103,12 +106,14 @@ final class ClickReader extends ItemReader<ClickPart> {
     @Override
     ClickPart newPart(int bodyBytes, int shards) {
         // Sizes go by the request's first sound click.
- if (clicks == null) {
- int sourceBytes = Math.max(0, source.length());
- int expected = bodyBytes / (OTHER_JSON_BYTES + clickId.length() + sourceBytes) + 1;
- clicks = new ParsedClicks(Math.min(ParsedBatch.MAX_ITEMS, expected), ClickIds.likelyPackedLength(clickId.length()) + sourceBytes);
- }
- return new ClickPart(clicks, Math.min(clicks.room(), clicks.room() / shards + SPARE_ITEMS));
+        if (clicks == null) {
+            int sourceBytes = Math.max(0, source.length());
+            int expected = bodyBytes / (OTHER_JSON_BYTES + clickId.length() + sourceBytes) + 1;
+            clicks = new ParsedClicks(
+                    Math.min(ParsedBatch.MAX_ITEMS, expected),
+                    ClickIds.likelyPackedLength(clickId.length()) + sourceBytes);
+        }
+        return new ClickPart(clicks, Math.min(clicks.room(), clicks.room() / shards + SPARE_ITEMS));
     }
 
     @Override
@@ -129,7 +134,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     /** A value that is not plain stops short of the next piece, and nothing fits at {@code declined}. */
     private int read(ClickLayout layout, JsonBytes json, int start) {
         source.setAbsent();
- int at = start;
+        int at = start;
         for (ClickLayout piece = layout; piece != null; piece = piece.next()) {
             if (!piece.isAt(json, at)) {
                 return json.declined;
@@ -160,6 +165,4 @@ final class ClickReader extends ItemReader<ClickPart> {
                 && FieldReader.isCost(numbers[COST_MICROS])
                 && source.length() <= MAX_SOURCE_CHARACTERS;
     }
-
-    
 }

@@ -64,18 +64,18 @@ final class ItemScanner implements JsonValue {
 
     private boolean scanLines(int start) {
         int at = start;
- while (at < end) {
- at = body[at] == '{' ? scanItem(at) : skipBetweenLines(at);
- }
- return at <= end;
+        while (at < end) {
+            at = body[at] == '{' ? scanItem(at) : skipBetweenLines(at);
+        }
+        return at <= end;
     }
 
     private int skipBetweenLines(int from) {
- int at = isLineEnd(from) ? from + 1 : json.skipBlanks(from);
- return at > from ? at : json.declined;
- }
+        int at = isLineEnd(from) ? from + 1 : json.skipBlanks(from);
+        return at > from ? at : json.declined;
+    }
 
- private boolean isLineEnd(int at) {
+    private boolean isLineEnd(int at) {
         return at >= end || body[at] == '\n' || body[at] == '\r';
     }
 

@@ -16,6 +16,9 @@ final class KnownLayouts {
     private volatile Latest ofLines = new Latest();
     private volatile Latest ofJson = new Latest();
 
+    /** The place of the layout that fitted last, which is tried first. It is only a hint, so threads may race for it. */
+    int fitted;
+
     /** The newest comes first. The array never changes. */
     ClickLayout[] of(JsonBytes json) {
         return (json.inOneLine ? ofLines : ofJson).layouts;

@@ -19,8 +19,6 @@ final class ParsedClicks {
 
     private static final int CLICK_LONGS = 6;
 
-    
-
     private final ByteWriter texts;
     private long[] fields;
 
@@ -31,11 +29,11 @@ final class ParsedClicks {
     ParsedClicks(int expected, int textBytesEach) {
         fields = new long[expected * CLICK_LONGS];
         texts = new ByteWriter(expected * textBytesEach);
- }
+    }
 
- int room() {
- return fields.length / CLICK_LONGS;
- }
+    int room() {
+        return fields.length / CLICK_LONGS;
+    }
 
     /** The source's length may be {@link clickledger.core.model.AttemptRows#NO_SOURCE}. Tells the size of the click's texts. */
     int put(
@@ -65,27 +63,35 @@ final class ParsedClicks {
     }
 
     /** Packs the part's clicks, and returns their digest. */
- EntryDigest packInto(AttemptPacker packer, Part part) {
- touch(part);
- long sum = 0;
- long indexedSum = 0;
- for (int item = 0, items = part.items(); item < items; item++) {
- int at = part.indexOf(item) * CLICK_LONGS;
- int start = (int) (fields[at + TEXTS] >>> Integer.SIZE);
- packer.add(texts.array(), start, fields[at + ADVERTISER], fields[at + AD], fields[at + EVENT_TIME], fields[at + COST], start + ClickIds.packedLength(texts.array(), start), (int) fields[at + TEXTS]);
- sum += fields[at + DIGEST];
- indexedSum += item * fields[at + DIGEST];
- }
- return new EntryDigest(sum, indexedSum); }
+    EntryDigest packInto(AttemptPacker packer, Part part) {
+        touch(part);
+        long sum = 0;
+        long indexedSum = 0;
+        for (int item = 0, items = part.items(); item < items; item++) {
+            int at = part.indexOf(item) * CLICK_LONGS;
+            int start = (int) (fields[at + TEXTS] >>> Integer.SIZE);
+            packer.add(
+                    texts.array(),
+                    start,
+                    fields[at + ADVERTISER],
+                    fields[at + AD],
+                    fields[at + EVENT_TIME],
+                    fields[at + COST],
+                    start + ClickIds.packedLength(texts.array(), start),
+                    (int) fields[at + TEXTS]);
+            sum += fields[at + DIGEST];
+            indexedSum += item * fields[at + DIGEST];
+        }
+        return new EntryDigest(sum, indexedSum);
+    }
 
- /** The clicks may have left the cache while the round went on. In so short a loop their misses overlap. */
- private void touch(Part part) {
- long sum = 0;
- for (int item = 0, items = part.items(); item < items; item++) {
- int at = part.indexOf(item) * CLICK_LONGS;
- sum += fields[at] + texts.array()[(int) (fields[at + TEXTS] >>> Integer.SIZE)];
- }
- touched = sum;
- }
- 
+    /** The clicks may have left the cache while the round went on. In so short a loop their misses overlap. */
+    private void touch(Part part) {
+        long sum = 0;
+        for (int item = 0, items = part.items(); item < items; item++) {
+            int at = part.indexOf(item) * CLICK_LONGS;
+            sum += fields[at] + texts.array()[(int) (fields[at + TEXTS] >>> Integer.SIZE)];
+        }
+        touched = sum;
+    }
 }

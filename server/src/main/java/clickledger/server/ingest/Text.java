@@ -1,6 +1,7 @@
 package clickledger.server.ingest;
 
 import clickledger.core.model.AttemptRows;
+
 /** A field's text as UTF-8. It lies in the body where it can, since a copy costs as much as finding it does. */
 final class Text {
     private static final byte[] EMPTY = {};
@@ -21,11 +22,11 @@ final class Text {
     }
 
     void setAbsent() {
- offset = 0;
- length = AttemptRows.NO_SOURCE;
- }
+        offset = 0;
+        length = AttemptRows.NO_SOURCE;
+    }
 
- /** Makes it the start of an array of its own, which the caller fills. */
+    /** Makes it the start of an array of its own, which the caller fills. */
     byte[] fill(int count) {
         if (own.length < count) {
             own = new byte[2 * count];

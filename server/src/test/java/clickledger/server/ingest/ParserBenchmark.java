@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 final class ParserBenchmark {
     /** Of one round of messages. With ten times as many they have left the caches before they are packed. */
- private static final int CLICKS = Integer.getInteger("clicks", 6000);
+    private static final int CLICKS = Integer.getInteger("clicks", 6000);
 
     private static final int PASSES = Math.max(1, 60_000 / CLICKS);
     private static final int ROUNDS = 211;

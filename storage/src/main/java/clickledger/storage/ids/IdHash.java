@@ -31,11 +31,13 @@ final class IdHash {
     }
 
     long of(byte[] packed, int offset) {
- long state = ClickIds.isUuid(packed, offset) ? step(rightKey, Words.get(packed, offset + 1), Words.get(packed, offset + 1 + Long.BYTES)) : stateOfText(packed, offset);
- return fold(state ^ finalKey, GOLDEN_RATIO) & mask;
- }
+        long state = ClickIds.isUuid(packed, offset)
+                ? step(rightKey, Words.get(packed, offset + 1), Words.get(packed, offset + 1 + Long.BYTES))
+                : stateOfText(packed, offset);
+        return fold(state ^ finalKey, GOLDEN_RATIO) & mask;
+    }
 
- private long stateOfText(byte[] packed, int offset) {
+    private long stateOfText(byte[] packed, int offset) {
         int end = offset + ClickIds.packedLength(packed, offset);
         long state = rightKey + packed[offset] * GOLDEN_RATIO;
         int at = offset + 1;
@@ -44,13 +46,13 @@ final class IdHash {
         }
         if (at < end) {
             state = step(state, Words.get(packed, at, end), Words.get(packed, at + Long.BYTES, end));
- }
- return state;
- }
+        }
+        return state;
+    }
 
- private long step(long state, long first, long second) {
- return fold(first ^ leftKey, second ^ state);
- }
+    private long step(long state, long first, long second) {
+        return fold(first ^ leftKey, second ^ state);
+    }
 
     private static long fold(long left, long right) {
         return (left * right) ^ Math.unsignedMultiplyHigh(left, right);

@@ -49,7 +49,8 @@ final class WaitingDay {
     }
 
     boolean contains(int fingerprint) {
-        return filtered > 0 && (~filter[wordOf(fingerprint)] & bitsOf(fingerprint)) == 0
+        return filtered > 0
+                && (~filter[wordOf(fingerprint)] & bitsOf(fingerprint)) == 0
                 && (counts == null || counts.containsKey(fingerprint));
     }
 
@@ -64,12 +65,12 @@ final class WaitingDay {
     }
 
     /** With one bit, one click in twenty passed the filter. */
- private static long bitsOf(int fingerprint) {
- int mixed = fingerprint * 0x9E3779B9;
- return 1L << fingerprint | 1L << (mixed >>> 26) | 1L << (mixed >>> 20);
- }
+    private static long bitsOf(int fingerprint) {
+        int mixed = fingerprint * 0x9E3779B9;
+        return 1L << fingerprint | 1L << (mixed >>> 26) | 1L << (mixed >>> 20);
+    }
 
- private int wordOf(int fingerprint) {
+    private int wordOf(int fingerprint) {
         return fingerprint >>> 6 & (filter.length - 1);
     }
 }

@@ -4,6 +4,7 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.SavedShard;
+import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
@@ -11,6 +12,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,25 @@ class ClickWayBackTest {
                 + String.join("\n", shard.files().list()) + "\n"
                 + line("ids", saved.ids()) + line("verdicts", saved.verdicts());
         assertThat(Path.of("src/test/resources/click-shard-of-format-2.txt")).hasContent(stored);
+    }
+
+    @Test
+    void attemptsAreLoggedAsRowsUntilTheUpgradeIsFinished() {
+        LoneShard shard = LoneShard.onManualClock();
+        shard.formatVersion = 2;
+        Attempt first = new Attempt("first", 1, 2, START_MS, 5, "pub-1");
+        Attempt second = new Attempt("second", 1, 2, START_MS, 5, null);
+        shard.call(LoneShard.request(List.of(first)).asVarintRows());
+        shard.store(second);
+        assertThat(shard.log).allMatch(entry -> Header.read(entry, 0).version() <= 2);
+
+        shard.formatVersion = 3;
+        shard.call(LoneShard.request(List.of(first, new Attempt("third", 1, 2, START_MS, 5, ""), second))
+                .asVarintRows());
+        assertThat(shard.log).anyMatch(entry -> Header.read(entry, 0).version() == 3);
+        shard.restart();
+
+        assertThat(shard.netClicks()).isEqualTo(3);
     }
 
     private static String line(String name, byte[] state) {
