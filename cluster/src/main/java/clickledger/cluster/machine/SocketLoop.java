@@ -43,13 +43,11 @@ import org.slf4j.LoggerFactory;
 public class SocketLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLoop.class);
 
-    /** After this long on tasks, the sockets are looked at again. */
-    private static final long LONGEST_TASKS_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** Sockets and tasks each get this much of a turn, so a flood of requests holds up no answers. */
+    private static final long SLICE_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** Bounds the wait of a task whose thread meant to run it, and then hung. */
     private static final long LONGEST_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private static final int MAX_POLLS = 8;
 
     /** Of the loop's own thread. */
     private enum State {
@@ -130,13 +128,11 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
         }
     }
 
-    /** Serves the sockets that are ready. Call it from a task. */
+    /** Serves the sockets that are ready, and leaves those for which it has no time to the next turn. Call it from a task. */
     public final void poll() {
-        for (int polls = 0; polls < MAX_POLLS && !ownThreadSelects && !closing; polls++) {
+        if (!ownThreadSelects && !closing) {
             sockets.find(0);
-            if (sockets.handleReady() < Sockets.MAX_READY) {
-                return;
-            }
+            serveReady();
         }
     }
 
@@ -237,13 +233,15 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
         long startNs = beginTurn();
         try {
             if (ownThreadSelects) {
-                sockets.handleReady();
+                ownThreadSelects = false;
+                serveReady();
             } else {
+                // It was woken for these.
+                runTasks(SLICE_NS);
                 poll();
             }
-            ownThreadSelects = false;
             fetchFromScheduledTaskQueue(tasks);
-            runTasks(LONGEST_TASKS_NS);
+            runTasks(SLICE_NS);
         } finally {
             ownThreadSelects = !polled;
             endTurn(startNs);
@@ -266,6 +264,12 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
             LockSupport.parkNanos(waitNs);
         }
         sleepsUntilNs = Long.MIN_VALUE;
+    }
+
+    private void serveReady() {
+        if (sockets.serveReady(SLICE_NS)) {
+            wake();
+        }
     }
 
     private long beginTurn() {

@@ -10,8 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,13 +23,13 @@ import org.slf4j.LoggerFactory;
  */
 final class Sockets {
     /** The most that one call of the JDK's selector finds. */
-    static final int MAX_READY = 1024;
+    private static final int MAX_READY = 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
 
     private final Selector selector;
     private final Runnable onChange;
-    private final List<Registration> ready = new ArrayList<>();
+    private final Queue<Registration> ready = new ArrayDeque<>();
     private final Consumer<SelectionKey> noteReady = this::noteReady;
 
     /** @param onChange hears of each change that takes effect only at the next {@link #find} */
@@ -47,8 +48,14 @@ final class Sockets {
         return registration;
     }
 
-    /** Notes which sockets are ready, and waits up to this long for one. For one thread at a time, which need not hold the loop. */
+    /**
+     * Notes which sockets are ready, and waits up to this long for one, unless some that it found before have yet to be served. For one
+     * thread at a time, which need not hold the loop.
+     */
     void find(long waitNs) {
+        if (!ready.isEmpty()) {
+            return;
+        }
         try {
             if (waitNs > 0) {
                 selector.select(noteReady, Math.ceilDiv(waitNs, 1_000_000));
@@ -60,19 +67,17 @@ final class Sockets {
         }
     }
 
-    /** Serves the sockets that were found, and gives their number. */
-    int handleReady() {
-        int count = ready.size();
-        try {
-            for (Registration socket : ready) {
-                if (socket.isValid()) {
-                    socket.handle.handle(socket, socket);
-                }
+    /** Serves the sockets that were found, for up to this long. Says whether more may be ready. */
+    boolean serveReady(long forNs) {
+        boolean mayBeMore = ready.size() == MAX_READY;
+        long startNs = System.nanoTime();
+        while (!ready.isEmpty() && System.nanoTime() - startNs < forNs) {
+            Registration socket = ready.remove();
+            if (socket.isValid()) {
+                socket.handle.handle(socket, socket);
             }
-        } finally {
-            ready.clear();
         }
-        return count;
+        return mayBeMore || !ready.isEmpty();
     }
 
     /** For any thread. */

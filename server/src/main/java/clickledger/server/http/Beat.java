@@ -46,7 +46,7 @@ final class Beat implements AutoCloseable {
     final class Share {
         private final NetworkLoop loop;
         private int writes;
-        private long slowestNs;
+        private long quickestNs = Long.MAX_VALUE;
 
         /** Guarded by the beat. */
         private boolean reading;
@@ -65,7 +65,7 @@ final class Beat implements AutoCloseable {
         }
 
         void writeWasStored(long tookNs) {
-            slowestNs = Math.max(slowestNs, tookNs);
+            quickestNs = Math.min(quickestNs, tookNs);
         }
 
         /** For any thread. */
@@ -135,12 +135,12 @@ final class Beat implements AutoCloseable {
 
     private synchronized boolean isLastToRead(Share share) {
         surplusWrites += share.writes;
-        if (share.slowestNs > 0) {
+        if (share.quickestNs != Long.MAX_VALUE) {
             quickRounds =
-                    Math.clamp(quickRounds + (share.slowestNs < QUICK_NS ? 1L : -1L), -RECENT_ROUNDS, RECENT_ROUNDS);
+                    Math.clamp(quickRounds + (share.quickestNs < QUICK_NS ? 1L : -1L), -RECENT_ROUNDS, RECENT_ROUNDS);
         }
         share.writes = 0;
-        share.slowestNs = 0;
+        share.quickestNs = Long.MAX_VALUE;
         share.reading = false;
         return --loopsReading <= 0;
     }
