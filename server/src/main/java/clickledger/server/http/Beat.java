@@ -9,27 +9,28 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Decides when a server reads its sockets and sends writes on. A round of messages, log entries and syncs costs as much as
- * thousands of clicks. So while writes are few, each is a round of its own and leaves at once. When they come faster than the beat, nobody
+ * thousands of clicks. So while writes are few, each is a round of its own and leaves at once. When they are many, nobody
  * waits on the sockets any more: on each beat, all that has piled up is read and sent together.
  *
  * <p>Beats are those of the wall clock, which makes all nodes send at the same moment. A wrong clock costs only that.
  */
 final class Beat implements AutoCloseable {
-    /** Up to this rate, rounds on the beat would save next to nothing. */
-    private static final double QUIET_WRITES_A_BEAT = 1.25;
 
     /** The beat begins once this many writes have come beyond the quiet rate, and ends when time has made up for them. */
     private static final double BURST_WRITES = 6;
 
-    /** The beat is halved while most of about this many rounds were answered within {@link #QUICK_NS}. */
+    /** The beat is the short one while most of about this many rounds were answered within {@link #QUICK_NS}. */
     private static final int RECENT_ROUNDS = 16;
 
     private static final long QUICK_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final long beatNs;
+    private static final long TEMPO_HOLDS_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Supplier<Tempo> tempos;
     private final List<Share> shares = new CopyOnWriteArrayList<>();
     private final Queue<Runnable> atEndOfRound = new ConcurrentLinkedQueue<>();
     private final Thread thread = new LoopThread("http-beat", this::run);
@@ -37,6 +38,8 @@ final class Beat implements AutoCloseable {
     private volatile boolean closed;
 
     // Guarded by this.
+    private Tempo tempo;
+    private long tempoSinceNs = System.nanoTime();
     private double surplusWrites;
     private long countedNs = System.nanoTime();
     private int quickRounds;
@@ -88,8 +91,9 @@ final class Beat implements AutoCloseable {
         }
     }
 
-    Beat(long beatMs) {
-        beatNs = TimeUnit.MILLISECONDS.toNanos(beatMs);
+    Beat(Supplier<Tempo> tempos) {
+        this.tempos = tempos;
+        tempo = tempos.get();
         thread.start();
     }
 
@@ -115,7 +119,7 @@ final class Beat implements AutoCloseable {
 
     /** Skips a beat that is very near, since a round so short would be empty under any load. */
     private synchronized long untilBeatNs() {
-        long periodNs = quickRounds > 0 ? beatNs / 2 : beatNs;
+        long periodNs = TimeUnit.MILLISECONDS.toNanos(quickRounds > 0 ? tempo.shortBeatMs() : tempo.longBeatMs());
         long leftNs = periodNs - ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % periodNs;
         return leftNs < periodNs / 4 ? leftNs + periodNs : leftNs;
     }
@@ -147,7 +151,11 @@ final class Beat implements AutoCloseable {
 
     private synchronized void count(int writes) {
         long nowNs = System.nanoTime();
-        double quietWrites = QUIET_WRITES_A_BEAT * (nowNs - countedNs) / beatNs;
+        if (nowNs - tempoSinceNs > TEMPO_HOLDS_NS) {
+            tempo = tempos.get();
+            tempoSinceNs = nowNs;
+        }
+        double quietWrites = tempo.quietWritesPerSecond() * (nowNs - countedNs) / 1e9;
         countedNs = nowNs;
         surplusWrites = Math.clamp(surplusWrites - quietWrites, 0, BURST_WRITES) + writes;
         if (beating ? surplusWrites == 0 : surplusWrites > BURST_WRITES) {

@@ -23,6 +23,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a route table over HTTP/1.1. */
@@ -63,16 +64,16 @@ public final class HttpServer implements AutoCloseable {
     /**
      * What a server serves.
      *
-     * @param beatMs how long a round is under load; see {@link Beat}
+     * @param tempo is asked anew from time to time, on any thread
      */
-    public record Service(List<Route> routes, Authenticator authenticator, Observer observer, long beatMs) {}
+    public record Service(List<Route> routes, Authenticator authenticator, Observer observer, Supplier<Tempo> tempo) {}
 
     /** Listens once this returns. */
     public HttpServer(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service) {
         this.limits = limits;
         this.tls = tls;
         table = new ConnectionTable(limits.connections());
-        beat = new Beat(service.beatMs());
+        beat = new Beat(service.tempo());
         loops = SocketLoop.group("http", THREADS, (group, name) -> new NetworkLoop(group, name, beat));
         pipelines = new PipelineBudget(limits.answerBytes() / 4);
         dispatcher = new Dispatcher(service, limits, largeBodies);

@@ -53,17 +53,15 @@ final class RequestDecoder extends HttpRequestDecoder {
         bytesArrived.run();
         ByteBuf in = (ByteBuf) bytes;
         try {
-            while (in.isReadable() && actualReadableBytes() == 0) {
-                HttpObject part = decodeKnown(in);
-                if (part == null) {
-                    break;
+            while (in.isReadable()) {
+                HttpObject part = actualReadableBytes() == 0 ? decodeKnown(in) : null;
+                if (part != null) {
+                    context.fireChannelRead(part);
+                } else {
+                    // Netty keeps what it can't decode yet, and all connections of the loop read into this buffer.
+                    int length = Math.min(in.readableBytes(), MAX_CHUNK_BYTES);
+                    super.channelRead(context, context.alloc().buffer(length).writeBytes(in, length));
                 }
-                context.fireChannelRead(part);
-            }
-            if (in.isReadable()) {
-                // Netty keeps what it can't decode yet, and all connections of the loop read into this buffer.
-                super.channelRead(
-                        context, context.alloc().buffer(in.readableBytes()).writeBytes(in));
             }
         } finally {
             in.release();

@@ -31,10 +31,6 @@ public final class Gateway {
 
     private static final int USUAL_VERDICTS_PER_SHARD = 1 << 15;
 
-    private static final int SHORTEST_BEAT_MS = 10;
-    private static final int LONGEST_BEAT_MS = 50;
-    private static final int SHARDS_PER_BEAT_MS = 2;
-
     private final String currency;
     private final KnownLayouts layouts = new KnownLayouts();
     private final ClickLanes clicks;
@@ -87,12 +83,6 @@ public final class Gateway {
         transport.serve(
                 GatewayReport.Read.class,
                 (_, _) -> CompletableFuture.completedFuture(clicks.report().plus(verdicts.report())));
-    }
-
-    /** How often a busy node sends to the click shards. Each gets a message each time, so more shards take longer beats. */
-    public static long beatMs(ClusterSpec spec) {
-        return Math.clamp(
-                spec.initialMap().clickShards().size() / SHARDS_PER_BEAT_MS, SHORTEST_BEAT_MS, LONGEST_BEAT_MS);
     }
 
     public List<Route> routes() {

@@ -36,6 +36,7 @@ import clickledger.server.http.HttpServer;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.OpenApi;
 import clickledger.server.http.Route;
+import clickledger.server.http.Tempo;
 import clickledger.server.ingest.CreditGateway;
 import clickledger.server.ingest.Gateway;
 import io.netty.handler.ssl.SslContext;
@@ -63,8 +64,9 @@ public final class HttpApi implements AutoCloseable {
         tokens = new TokenCache(node.shards(), node.nodes(), tokenConfig);
         routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
-        long beatMs = Gateway.beatMs(node.spec());
-        server = new HttpServer(address, tls, limits, new HttpServer.Service(routes, tokens, metrics, beatMs));
+
+        server = new HttpServer(
+                address, tls, limits, new HttpServer.Service(routes, tokens, metrics, () -> Tempo.of(node)));
         metrics.watch(server);
         tokens.poll();
     }

@@ -58,7 +58,7 @@ class FairShareTest {
                                     .json(String.class, _ -> completedFuture(""))),
                     token -> new Caller(token, Role.OPERATOR, null),
                     (_, _, _) -> {},
-                    10));
+                    () -> Tempo.of(3, 3, 3)));
 
     @AfterEach
     void nothingIsHeldOnceTheClientsAreGone() throws IOException {

@@ -40,7 +40,7 @@ class RevocationTest {
                             })),
                     token -> revoked ? null : new Caller(token, Role.OPERATOR, null),
                     (_, _, _) -> {},
-                    10));
+                    () -> Tempo.of(3, 3, 3)));
 
     @AfterEach
     void stop() {
