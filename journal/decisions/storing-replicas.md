@@ -44,6 +44,8 @@ At first a warming replica counted as serving for a whole minute. `BelievedLeade
 
 All leaders first waited the same 30 s before they evened out their followers, and five nodes were left with 4, 2, 3, 3 and 3 ledger shards. Shards now take turns.
 
+An emptied node began to store while it still fetched archive files, and so forgot that they were overdue. `EmptiedNodeTest` then saw it healthy too soon. It now computes until it has them.
+
 ## The price
 
 - A replica that has warmed started from another node's checkpoint, so it asks for [reviews of the rules](../../docs/internals/mending.md) after its next three checks.

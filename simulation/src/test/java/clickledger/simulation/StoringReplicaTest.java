@@ -152,6 +152,26 @@ class StoringReplicaTest {
     }
 
     @Test
+    void oneThatLacksFilesGoesOnComputingAndSaysSo() {
+        Set<Integer> lacking = new HashSet<>();
+        start(real -> (context, checkpoint) -> Interposer.wrap(
+                Replica.class,
+                real.open(context, checkpoint),
+                "overdueFiles",
+                (_, overdue) ->
+                        lacking.contains(context.node()) && context.shard().equals(CLICKS)
+                                ? List.of("late")
+                                : overdue.apply(null)));
+        Node node = storing(CLICKS).getFirst().node();
+        lacking.addAll(List.of(1, 2, 3));
+        node.kill();
+        node.start();
+        world.scheduler().runFor(MINUTE_MS);
+
+        assertThat(world.nodes()).allMatch(each -> each.report().damagedFiles().contains("click-0/late"));
+    }
+
+    @Test
     void allComputeUntilAnUpgradeIsFinished() {
         Setup setup = Setup.small(16, false, 200);
         world = new World(new Scheduler(0), setup.spec(), 3, Product.compared(Product.replicas()));

@@ -212,8 +212,12 @@ final class DutyKeeper {
                     .flatMap(ReplicaInstance::whyStuck)
                     .map(why -> "it can't take the others' checkpoints: " + why);
         }
-        boolean isSettled =
-                instance != null && instance.hasCaughtUp() && !instance.detector.hasDisputes() && mayStore();
+        // The next instance would not know which files are overdue, and the node would pass for healthy.
+        boolean isSettled = instance != null
+                && instance.hasCaughtUp()
+                && !instance.detector.hasDisputes()
+                && instance.overdueFiles().isEmpty()
+                && mayStore();
         return isSettled ? Optional.empty() : Optional.of("its own state is not settled");
     }
 

@@ -66,9 +66,9 @@ final class Lister {
         if (number < catalog.listedCount()) {
             return;
         }
-        if (awaitsChecker()) {
-            term.schedule(
-                    RETRY_MS, () -> replicate(number, tries, context.loop().elapsedMs()));
+        // The first try goes ahead, since its files let the rows leave the memory.
+        if (tries > 0 && awaitsChecker()) {
+            startOverWithChecker(number);
             return;
         }
         int writer = writer(tries);
@@ -95,6 +95,14 @@ final class Lister {
                             }
                             term.schedule(RETRY_MS, () -> replicate(number, tries + 1, sinceMs));
                         });
+    }
+
+    private void startOverWithChecker(long number) {
+        if (awaitsChecker()) {
+            term.schedule(RETRY_MS, () -> startOverWithChecker(number));
+        } else {
+            replicate(number, 0, context.loop().elapsedMs());
+        }
     }
 
     /** Whether all the other replicas that serve have yet to warm. Each try would write the files again in vain. */
