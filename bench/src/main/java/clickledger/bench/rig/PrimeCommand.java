@@ -1,5 +1,7 @@
 package clickledger.bench.rig;
 
+import java.util.Collections;
+import java.util.List;
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
@@ -32,6 +34,10 @@ public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
     private static final int READS_PER_SECOND = 200;
     private static final int CONNECTIONS = 150;
     private static final int CHECKED_ADVERTISERS = 1000;
+    private static final double FLOOD_PER_SECOND = 3_000_000;
+    private static final int FLOOD_REQUEST_SIZE = 500;
+    private static final int REHEARSAL_PER_FLOOD = 40;
+    private static final Duration LONGEST_FLOOD = Duration.ofMillis(500);
     private static final Duration RAMP = Duration.ofSeconds(5);
     private static final Duration RECORDING_LIMIT = Duration.ofMinutes(3);
 
@@ -70,7 +76,7 @@ public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
             Path recording = recorded.directory().resolve("recording");
             output.progress("starting %d scratch nodes on this machine's loopback address", NODES);
             recorded.start(Launch.PLAIN.with(WarmStart.recordingTo(recording)));
-            rehearse(scratch.start());
+            rehearse(scratch.start(), recorded);
             finishRecording(recorded, recording);
             scratch.cluster().kill();
             output.progress("making the cache");
@@ -83,13 +89,32 @@ public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private void rehearse(LocalCluster cluster) throws IOException {
+    private void rehearse(LocalCluster cluster, LocalNode recorded) throws IOException {
         LoadOptions load = new LoadOptions(SCALE, RAMP, READS_PER_SECOND);
         load.duration = duration;
         load.connections = CONNECTIONS;
         load.checkedAdvertisers = CHECKED_ADVERTISERS;
-        ProgressPrinter progress = new ProgressPrinter(output, Duration.ofSeconds(5), () -> "");
-        ReportPrinter.requireExact(load.run(ClusterOptions.of(cluster.directory()), progress));
+        ReportPrinter.requireExact(load.run(ClusterOptions.of(cluster.directory()), progress()));
+        output.progress("rehearsing an overload");
+        ClusterOptions oneNode = ClusterOptions.of(cluster.directory(), recorded.url());
+        ReportPrinter.requireExact(flood().run(oneNode, progress()));
+    }
+
+    private ProgressPrinter progress() {
+        return new ProgressPrinter(output, Duration.ofSeconds(5), () -> "");
+    }
+
+    /**
+     * More at once than a gateway takes. Code that has never seen a refusal or a long queue is compiled without them, and must
+     * be compiled again just when no CPU is left.
+     */
+    private LoadOptions flood() {
+        LoadOptions flood = new LoadOptions(SCALE, Duration.ZERO, READS_PER_SECOND);
+        flood.rate = FLOOD_PER_SECOND;
+        flood.duration = Collections.min(List.of(duration.dividedBy(REHEARSAL_PER_FLOOD), LONGEST_FLOOD));
+        flood.requestSize = FLOOD_REQUEST_SIZE;
+        flood.checkedAdvertisers = CHECKED_ADVERTISERS / 10;
+        return flood;
     }
 
     /** The JVM writes its recording as it exits, which takes longer than a node is otherwise given. */

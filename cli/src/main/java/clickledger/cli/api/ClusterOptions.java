@@ -55,6 +55,13 @@ public final class ClusterOptions {
         return options;
     }
 
+    /** The same, through only this node. */
+    public static ClusterOptions of(Path directory, String url) {
+        ClusterOptions options = of(directory);
+        options.urls = List.of(url);
+        return options;
+    }
+
     /** Whether the command line itself names a cluster. */
     public boolean given() {
         return directory != null || !urls.isEmpty();

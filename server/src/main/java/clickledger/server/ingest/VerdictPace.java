@@ -14,6 +14,9 @@ final class VerdictPace {
     /** A fifth of the usual share of voids, so that they fall back to their clicks. */
     private static final int CLICKS_PER_WAITING_VOID = 500;
 
+    /** What a token may save up. Most traffic has a few voids that wait, and its requests come in bursts. */
+    private static final int SAVED_CLICKS = 1_000 * CLICKS_PER_WAITING_VOID;
+
     /** The flood may be the fraud that these voids are meant for, so some always get through. */
     private static final long LONGEST_HOLD_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -21,7 +24,7 @@ final class VerdictPace {
             "the cluster is at its capacity, and this token's voids are ahead of their clicks; nothing was stored, so send it again");
 
     private static final class Sender {
-        /** Of its last answer. Requests are charged this as they come, since many may come before the next answer. */
+        /** Of one of its recent answers. Requests are charged this as they come, since many may come before the next answer. */
         int waitingVoids;
 
         long heldUntilClicks;
@@ -34,21 +37,18 @@ final class VerdictPace {
     /** Called only while clicks are refused. {@code storedClicks} counts all that this node has had stored. */
     synchronized void admit(String token, long storedClicks, long nowNs) {
         Sender sender = senders.get(token);
-        if (sender == null) {
+        if (sender == null || sender.waitingVoids == 0) {
             return;
         }
         if (storedClicks < sender.heldUntilClicks && nowNs - sender.admittedNs < LONGEST_HOLD_NS) {
             throw ahead;
         }
         sender.admittedNs = nowNs;
-        sender.heldUntilClicks = storedClicks + (long) sender.waitingVoids * CLICKS_PER_WAITING_VOID;
+        sender.heldUntilClicks = Math.clamp(sender.heldUntilClicks, storedClicks - SAVED_CLICKS, storedClicks) + (long) sender.waitingVoids * CLICKS_PER_WAITING_VOID;
     }
 
     synchronized void answered(String token, int waitingVoids) {
-        if (waitingVoids == 0) {
-            senders.remove(token);
-        } else {
-            senders.computeIfAbsent(token, _ -> new Sender()).waitingVoids = waitingVoids;
-        }
+        Sender sender = senders.computeIfAbsent(token, _ -> new Sender());
+        sender.waitingVoids = Math.max(waitingVoids, sender.waitingVoids / 2);
     }
 }

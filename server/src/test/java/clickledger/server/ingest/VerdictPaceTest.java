@@ -25,8 +25,18 @@ class VerdictPaceTest {
             }
         }
 
-        assertThat(mostAhead).isLessThanOrEqualTo(3 * REQUEST_VOIDS);
+        assertThat(mostAhead).isLessThanOrEqualTo(15 * REQUEST_VOIDS);
         assertThat(voids).isGreaterThan(179_000);
+    }
+
+    @Test
+    void burstsInWhichAFewVoidsWaitAreNotHeldBack() {
+        for (long ms = 1_000; ms <= 60_000; ms += 1_000) {
+            for (int request = 0; request < 30; request++) {
+                assertThat(admits("fraud", 300 * ms, ms)).isTrue();
+                pace.answered("fraud", 10);
+            }
+        }
     }
 
     @Test
