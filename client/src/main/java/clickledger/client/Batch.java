@@ -110,14 +110,17 @@ public final class Batch {
             if (!hasRoomFor(length)) {
                 throw new IllegalArgumentException("a batch holds at most " + MAX_ITEMS + " items and 16 MiB");
             }
-            // A string is searched many bytes at a time, which more than pays for the copy.
-            String line = new String(json, offset, length, ISO_8859_1);
-            requireOneLine(line);
+            if (length == 0 || json[offset] != '{') {
+                throw notOneLine();
+            }
             grow(length + 1, 1);
             System.arraycopy(json, offset, body, bytes, length);
-            for (int at = line.indexOf('\r'); at >= 0; at = line.indexOf('\r', at + 1)) {
+            for (int at = lineEnd(bytes, bytes + length); at >= 0; at = lineEnd(at, bytes + length)) {
+                if (body[at] == '\n') {
+                    throw notOneLine();
+                }
                 // A node ends a line at CR too. To JSON a tab is the same: space between tokens, an error in a string.
-                body[bytes + at] = '\t';
+                body[at] = '\t';
             }
             bytes += length;
             body[bytes++] = '\n';
@@ -172,11 +175,13 @@ public final class Batch {
             return batch;
         }
 
+        private int lineEnd(int from, int end) {
+            return ByteSearch.indexOfEither('\n', '\r', body, from, end);
+        }
+
         /** Results name items by position, so a blank or a split line would shift them onto the wrong items. */
-        private static void requireOneLine(String line) {
-            if (!line.startsWith("{") || line.indexOf('\n') >= 0) {
-                throw new IllegalArgumentException("an item must be one JSON object on one line");
-            }
+        private static IllegalArgumentException notOneLine() {
+            return new IllegalArgumentException("an item must be one JSON object on one line");
         }
     }
 }

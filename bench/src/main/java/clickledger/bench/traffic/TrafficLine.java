@@ -1,5 +1,9 @@
 package clickledger.bench.traffic;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.LocalDate;
@@ -7,7 +11,15 @@ import java.time.LocalDate;
 /** A reusable line of ASCII text, written without a string per value. */
 final class TrafficLine {
     private static final long DAY_MS = 86_400_000;
-    private static final byte[] HEX = ascii("0123456789abcdef");
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    // The text of each number of four decimal digits, and of two hexadecimal ones.
+    private static final int[] DECIMAL = IntStream.range(0, 10_000)
+            .map(n -> 0x3030_3030 | (n / 1000) << 24 | (n / 100 % 10) << 16 | (n / 10 % 10) << 8 | (n % 10))
+            .toArray();
+    private static final int[] HEX = IntStream.range(0, 256)
+            .map(n -> Character.forDigit(n / 16, 16) << 8 | Character.forDigit(n % 16, 16))
+            .toArray();
 
     final byte[] bytes = new byte[512];
     int length;
@@ -32,17 +44,20 @@ final class TrafficLine {
 
     /** A number that is not negative. */
     TrafficLine number(long value) {
-        int digits = 1;
-        for (long limit = 10; digits < 19 && value >= limit; limit *= 10) {
-            digits++;
+        if (value < 10_000) {
+            int small = (int) value;
+            return digits(small, 1 + ((9 - small) >>> 31) + ((99 - small) >>> 31) + ((999 - small) >>> 31));
         }
-        return digits(value, digits);
+        return number(value / 10_000).digits(value % 10_000, 4);
     }
 
     /** The low {@code digits} hexadecimal digits of a value. */
     TrafficLine hex(long value, int digits) {
-        for (int shift = 4 * (digits - 1); shift >= 0; shift -= 4) {
-            bytes[length++] = HEX[(int) (value >>> shift) & 15];
+        for (int left = digits; left > 0; ) {
+            int count = (left - 1) % 4 + 1;
+            left -= count;
+            int bits = (int) (value >>> (4 * left));
+            lastOf(HEX[(bits >> 8) & 255] << 16 | HEX[bits & 255], count);
         }
         return this;
     }
@@ -62,13 +77,14 @@ final class TrafficLine {
                 .text('Z');
     }
 
+    /** Up to four. */
     private TrafficLine digits(long value, int digits) {
-        long rest = value;
-        for (int i = length + digits - 1; i >= length; i--) {
-            bytes[i] = (byte) ('0' + rest % 10);
-            rest /= 10;
-        }
-        length += digits;
+        return lastOf(DECIMAL[(int) value], digits);
+    }
+
+    private TrafficLine lastOf(int fourCharacters, int count) {
+        WORDS.set(bytes, length, fourCharacters << (8 * (4 - count)));
+        length += count;
         return this;
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.client.http;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
 public final class Nodes implements AutoCloseable {
     private static final long WATCH_INTERVAL_MS = 50;
 
+    /** A timer for each request would wake a thread twice more. */
+    private static final long DEADLINE_INTERVAL_MS = 200;
+
     /** Checks that look for a slow node are no more frequent than this, nor than one for so many requests. */
     private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
@@ -34,12 +39,15 @@ public final class Nodes implements AutoCloseable {
     private final RouteWatch routeWatch;
     private final Hedges hedges;
     private final SendWindow link = new SendWindow(System::nanoTime);
+    private final Map<CompletableFuture<Response>, Deadline> deadlines = new ConcurrentHashMap<>();
     private final LongAdder steerableRequests = new LongAdder();
 
     // These belong to the thread that watches.
     private long probedNs = System.nanoTime();
     private long requestsWhenProbed;
     private int probes;
+
+    private record Deadline(ApiRequest request, long atNs) {}
 
     /** Connections are counted over all nodes. */
     public record Settings(
@@ -56,6 +64,8 @@ public final class Nodes implements AutoCloseable {
         hedges = new Hedges(steering, this::scheduleUnlessClosed);
         eachLoop.get(0)
                 .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
+                .addListener(Nodes::reportFailure);
+        loops.scheduleWithFixedDelay(this::giveUpWhatIsDue, DEADLINE_INTERVAL_MS, DEADLINE_INTERVAL_MS, MILLISECONDS)
                 .addListener(Nodes::reportFailure);
     }
 
@@ -84,9 +94,8 @@ public final class Nodes implements AutoCloseable {
         return Math.floorDiv(connections - 1, steering.all().size() * settings.threads) + 1;
     }
 
-    /** How many the user has named. */
     public int size() {
-        return steering.given().size();
+        return steering.all().size();
     }
 
     public Routes routes() {
@@ -134,17 +143,25 @@ public final class Nodes implements AutoCloseable {
         }
     }
 
-    /** A read goes on while bytes come, since its answer may be long. Its connection times its silence. */
     private void giveUpAfter(Duration patience, ApiRequest request, CompletableFuture<Response> answer) {
-        Runnable end = () -> {
-            if (request.isRead() && steering.all().stream().anyMatch(node -> node.wasHeardWithin(request.timeout()))) {
-                giveUpAfter(request.timeout(), request, answer);
-            } else {
+        if (loops.isShuttingDown()) {
+            throw new RejectedExecutionException("the client is closed");
+        }
+        deadlines.put(answer, new Deadline(request, System.nanoTime() + patience.toNanos()));
+        Callbacks.whenDone(answer, (value, failure) -> deadlines.remove(answer));
+    }
+
+    /** A read goes on while bytes come, since its answer may be long. Its connection times its silence. */
+    private void giveUpWhatIsDue() {
+        long nowNs = System.nanoTime();
+        deadlines.forEach((answer, deadline) -> {
+            ApiRequest request = deadline.request;
+            if (nowNs - deadline.atNs >= 0
+                    && !(request.isRead()
+                            && steering.all().stream().anyMatch(node -> node.wasHeardWithin(request.timeout())))) {
                 answer.completeExceptionally(new NoAnswerException("no node answered in time"));
             }
-        };
-        Future<?> timer = loops.schedule(end, patience.toMillis(), MILLISECONDS);
-        Callbacks.whenDone(answer, (value, failure) -> timer.cancel(false));
+        });
     }
 
     private void overLink(ApiRequest request, CompletableFuture<Response> answer, Runnable leave) {

@@ -36,10 +36,6 @@ final class Steering {
         return view.routes;
     }
 
-    List<NodeEndpoint> given() {
-        return given;
-    }
-
     List<NodeEndpoint> all() {
         return view.all;
     }
