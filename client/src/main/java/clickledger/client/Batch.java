@@ -1,6 +1,5 @@
 package clickledger.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.Routes;

@@ -3,9 +3,6 @@ package clickledger.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.Routes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;

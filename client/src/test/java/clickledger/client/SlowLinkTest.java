@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,6 +96,28 @@ class SlowLinkTest {
             read.join();
 
             assertThat(sent).isLessThan(2);
+        }
+    }
+
+    @Test
+    void aNodeWhoseWritesAreAllSlowIsNotLeftForASilenceOfThatLength() throws IOException {
+        Function<Long, Answer> after = ms -> new CompletableFuture<Answer>()
+                .completeOnTimeout(ALL_ACCEPTED, ms, TimeUnit.MILLISECONDS)
+                .join();
+        try (StubNode busy = new StubNode(_ -> after.apply(1_500L));
+                StubNode other = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(busy.url(), other.url()).open()) {
+            while (busy.received.size() < 200) {
+                IntStream.range(0, 200).forEach(_ -> client.send(batchOf(10)));
+                client.flush();
+            }
+            busy.health = gate::join;
+
+            var results =
+                    Stream.generate(() -> client.send(batchOf(10))).limit(20).toList();
+
+            assertThat(results).allMatch(result -> result.join().requests() == 1);
         }
     }
 

@@ -1,7 +1,5 @@
 package clickledger.bench.rig;
 
-import java.util.Collections;
-import java.util.List;
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
@@ -18,6 +16,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package clickledger.bench.traffic;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
+import java.util.stream.IntStream;
 
 /** A reusable line of ASCII text, written without a string per value. */
 final class TrafficLine {

@@ -11,7 +11,8 @@ class TrafficLineTest {
     @Test
     void numbersAreWrittenAsTheJdkWritesThem() {
         Random random = new Random(1);
-        LongStream borders = LongStream.iterate(1, n -> n * 10).limit(19).flatMap(n -> LongStream.of(n - 1, n, Long.MAX_VALUE / n));
+        LongStream borders =
+                LongStream.iterate(1, n -> n * 10).limit(19).flatMap(n -> LongStream.of(n - 1, n, Long.MAX_VALUE / n));
         LongStream any = random.longs(20_000, 0, Long.MAX_VALUE).map(n -> n >> (n % 63));
         LongStream.concat(borders, any).forEach(number -> {
             int digits = 1 + random.nextInt(16);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeEndpoint {
     private static final long SILENCE_NS = 100_000_000;
+    private static final int WRITES_IN_THE_MEAN = 64;
     private static final long LONGEST_CHECK_NS = 5_000_000_000L;
     private static final long LONGEST_CHECK_INTERVAL_NS = 1_000_000_000;
 
@@ -33,6 +34,9 @@ final class NodeEndpoint {
     private volatile long waitingSinceNs = System.nanoTime();
     private volatile boolean healthy;
     private volatile boolean advised = true;
+
+    /** Two threads may lose each other's update, which costs one sample. */
+    private volatile long usualWriteNs;
 
     /** When the latest batch that it has confirmed was sent. Guarded by the {@link Hedges}. */
     private long confirmedSentNs = System.nanoTime();
@@ -158,13 +162,17 @@ final class NodeEndpoint {
     }
 
     private void carry(ApiRequest request, CompletableFuture<Response> answer) {
+        long sentNs = System.nanoTime();
         if (unanswered.getAndIncrement() == 0) {
-            waitingSinceNs = System.nanoTime();
+            waitingSinceNs = sentNs;
         }
         Callbacks.whenDone(answer, (response, failure) -> {
             unanswered.decrementAndGet();
             if (failure instanceof UnreachableException) {
                 healthy = false;
+            } else if (Race.confirmsAll(response) && !request.isRead()) {
+                long usualNs = usualWriteNs;
+                usualWriteNs = usualNs + (System.nanoTime() - sentNs - usualNs) / WRITES_IN_THE_MEAN;
             }
         });
         pools.get(Math.floorMod(turns.getAndIncrement(), pools.size())).send(request, answer);
@@ -198,7 +206,10 @@ final class NodeEndpoint {
         if (miss != null && outdid(miss)) {
             missed = null;
             pools.forEach(ConnectionPool::abandonFormerAddresses);
-        } else if (miss != null && isSilentSince(miss) && all.stream().anyMatch(other -> other.outdid(miss))) {
+        } else if (miss != null
+                && isSilentSince(miss)
+                && !mayBeMerelyBusy()
+                && all.stream().anyMatch(other -> other.outdid(miss))) {
             missed = null;
             pools.forEach(ConnectionPool::abandon);
         }
@@ -209,6 +220,11 @@ final class NodeEndpoint {
         if (anyIsSilent || (!healthy && isDue)) {
             check(all);
         }
+    }
+
+    /** An overloaded node answers in bursts. It would still store all that is taken from it, so the cluster would do that work twice. */
+    private boolean mayBeMerelyBusy() {
+        return System.nanoTime() - silentSinceNs() < Math.min(4 * usualWriteNs, LONGEST_CHECK_NS);
     }
 
     private boolean outdid(Check miss) {

@@ -5,13 +5,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How many items a node may have under way to one shard. At rest that is room to ride out a failover or a burst, whose
- * queue then shrinks. Once a queue has grown for a second, or stood for two, more is offered than the shard can do, and waiting
- * helps nobody. Then the limit is what the shard gets done in the target time, until nothing is refused for a second.
+ * queue then shrinks. Once a queue overflows, has grown for a second, or has stood for two, more is offered than the shard can do, and waiting
+ * helps nobody. Then the limit is what the shard gets done in the target time, until nothing is refused for three seconds.
  */
 final class ItemLimit {
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int WINDOWS_PER_SECOND = 4;
     private static final int STANDING_WINDOWS = 2 * WINDOWS_PER_SECOND;
+
+    /** Refused senders stay away for a second or two, and then come back together. */
+    private static final int CALM_SECONDS = 3;
+
     private static final long TARGET_NS = TimeUnit.MILLISECONDS.toNanos(80);
     /** Less than this from one window to the next is noise. */
     private static final long GROWTH_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -68,8 +72,10 @@ final class ItemLimit {
         if (!begun || nowNs - lastAnswerNs >= SECOND_NS) {
             begun = true;
             startWindow(nowNs);
-            rest();
-            items = Math.max(items, usualItems);
+            if (!overloaded || nowNs - lastAnswerNs >= CALM_SECONDS * SECOND_NS) {
+                rest();
+                items = Math.max(items, usualItems);
+            }
         }
         lastAnswerNs = nowNs;
         answeredItems += count;
@@ -117,7 +123,8 @@ final class ItemLimit {
         longWindows = window.quickestNs > targetNs * 5 / 2 ? longWindows + 1 : 0;
         long earlierNs = quickestAtRestNs[Math.floorMod(nextAtRest - STANDING_WINDOWS, quickestAtRestNs.length)];
         boolean standing = longWindows >= STANDING_WINDOWS && window.quickestNs > earlierNs - TARGET_NS;
-        overloaded = (losingWindows >= WINDOWS_PER_SECOND && longWindows > 0) || standing;
+        boolean overflowing = window.refused && previous.refused && longWindows >= 2;
+        overloaded = (losingWindows >= WINDOWS_PER_SECOND && longWindows > 0) || standing || overflowing;
         overloadedSinceNs = lastAnswerNs;
     }
 
@@ -136,7 +143,7 @@ final class ItemLimit {
             starvedWindows = 0;
         }
         calmWindows = window.refused ? 0 : calmWindows + 1;
-        if (calmWindows == WINDOWS_PER_SECOND) {
+        if (calmWindows == CALM_SECONDS * WINDOWS_PER_SECOND) {
             rest();
         }
     }

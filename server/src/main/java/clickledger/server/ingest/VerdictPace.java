@@ -44,7 +44,8 @@ final class VerdictPace {
             throw ahead;
         }
         sender.admittedNs = nowNs;
-        sender.heldUntilClicks = Math.clamp(sender.heldUntilClicks, storedClicks - SAVED_CLICKS, storedClicks) + (long) sender.waitingVoids * CLICKS_PER_WAITING_VOID;
+        sender.heldUntilClicks = Math.clamp(sender.heldUntilClicks, storedClicks - SAVED_CLICKS, storedClicks)
+                + (long) sender.waitingVoids * CLICKS_PER_WAITING_VOID;
     }
 
     synchronized void answered(String token, int waitingVoids) {

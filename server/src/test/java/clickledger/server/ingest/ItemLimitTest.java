@@ -112,6 +112,16 @@ class ItemLimitTest {
         assertThat(answeredPerSecond(250)).isGreaterThan(0.9 * FAST);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5})
+    void sendersThatComeBackTogetherAfterRetryAfterMeetTheLowLimit(double shareMeanwhile) {
+        run(5_000, 600_000, 300_000);
+        run(1_500, shareMeanwhile * 300_000, 300_000);
+        run(1_000, 1_500_000, 300_000);
+
+        assertThat(delaysMs).allMatch(ms -> ms < 200);
+    }
+
     @Test
     void aSecondOrTwoOfSlowerWorkIsNotRefused() {
         run(2_000, 0.8 * FAST, FAST);
