@@ -1,5 +1,7 @@
 # A leaner gateway, and overload
 
+Superseded in part by [admission](admission.md), which changes what is refused, and when the limit returns to rest.
+
 All figures are from a 32-core machine with a load of 15 to 140, so only pairs that ran at the same time mean much. "The lone gateway" is
 the real HTTP server and the real generator before stubs of three shards, which answer 3% of the clicks as duplicates.
 

@@ -11,8 +11,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,7 +39,7 @@ public final class Nodes implements AutoCloseable {
     private final RouteWatch routeWatch;
     private final Hedges hedges;
     private final SendWindow link = new SendWindow(System::nanoTime);
-    private final Map<CompletableFuture<Response>, Deadline> deadlines = new ConcurrentHashMap<>();
+    private final Set<Deadline> deadlines = ConcurrentHashMap.newKeySet();
     private final LongAdder steerableRequests = new LongAdder();
 
     // These belong to the thread that watches.
@@ -47,7 +47,7 @@ public final class Nodes implements AutoCloseable {
     private long requestsWhenProbed;
     private int probes;
 
-    private record Deadline(ApiRequest request, long atNs) {}
+    private record Deadline(long atNs, Runnable end) {}
 
     /** Connections are counted over all nodes. */
     public record Settings(
@@ -147,21 +147,20 @@ public final class Nodes implements AutoCloseable {
         if (loops.isShuttingDown()) {
             throw new RejectedExecutionException("the client is closed");
         }
-        deadlines.put(answer, new Deadline(request, System.nanoTime() + patience.toNanos()));
-        Callbacks.whenDone(answer, (value, failure) -> deadlines.remove(answer));
-    }
-
-    /** A read goes on while bytes come, since its answer may be long. Its connection times its silence. */
-    private void giveUpWhatIsDue() {
-        long nowNs = System.nanoTime();
-        deadlines.forEach((answer, deadline) -> {
-            ApiRequest request = deadline.request;
-            if (nowNs - deadline.atNs >= 0
-                    && !(request.isRead()
-                            && steering.all().stream().anyMatch(node -> node.wasHeardWithin(request.timeout())))) {
+        Deadline deadline = new Deadline(System.nanoTime() + patience.toNanos(), () -> {
+            // A read goes on while bytes come, since its answer may be long. Its connection times its silence.
+            if (!request.isRead()
+                    || steering.all().stream().noneMatch(node -> node.wasHeardWithin(request.timeout()))) {
                 answer.completeExceptionally(new NoAnswerException("no node answered in time"));
             }
         });
+        deadlines.add(deadline);
+        Callbacks.whenDone(answer, (value, failure) -> deadlines.remove(deadline));
+    }
+
+    private void giveUpWhatIsDue() {
+        long nowNs = System.nanoTime();
+        deadlines.stream().filter(deadline -> nowNs - deadline.atNs >= 0).forEach(deadline -> deadline.end.run());
     }
 
     private void overLink(ApiRequest request, CompletableFuture<Response> answer, Runnable leave) {
