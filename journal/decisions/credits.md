@@ -50,6 +50,9 @@ Three nodes with 512 MB of heap each and the command, all on ten cores of a mach
 
 Three million entries with a reason of 42 characters took 325 MB on each replica. The preview stores nothing and was no faster than entering, so the log is not the limit.
 
+A click's path has no code for credits. Whether a bulk of them takes time from clicks is not settled. At 100,000 attempts/s on cores that other programs shared, four runs of 15 s gave
+a confirmation p50 and p99 of 40 and 919 ms alone, 23 and 93 beside a million credits, 13 and 59 alone, and 22 and 232 beside a million that the period's limit rejected. The noise is larger than any effect.
+
 ## Left open
 
 - A leader that wrongly takes a known id for new is caught by the recount, but the period then never seals. A mend would be an entry by the sealer that reverses it.

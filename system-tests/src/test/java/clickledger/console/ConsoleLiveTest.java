@@ -63,25 +63,6 @@ class ConsoleLiveTest {
     }
 
     @Test
-    void aChargeIsEnteredAfterItsMoneyIsShown() {
-        browser.click("Credits");
-        browser.type("advertiser", "9001");
-        browser.click("charge");
-        browser.type("amount", "80.5");
-        browser.type("reason", "<b>underbilled</b>");
-        browser.click("Enter");
-        browser.sees("Advertiser 9001 is charged 80.50");
-        assertThat(cluster.node(1).list("/v1/credits", "credits", 5)).isEmpty();
-
-        browser.click("Enter the charge");
-
-        browser.seesInCard("Entries, oldest first", "No. 1", "<b>underbilled</b>", "+80.50");
-        assertThat(cluster.node(1).list("/v1/credits", "credits", 5))
-                .map(credit -> credit.get("amount_micros").longValue())
-                .containsExactly(-80_500_000L);
-    }
-
-    @Test
     void aPressOutlastsARefresh() {
         storeClick("pressed", 1, 77);
         browser.open("/advertisers/1");

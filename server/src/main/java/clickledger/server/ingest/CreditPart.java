@@ -1,6 +1,5 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.Stored;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
 import clickledger.server.ingest.WriteAnswer.Code;
@@ -10,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Credits that go to the control shard in one message. */
-final class CreditPart extends Part {
+final class CreditPart extends ItemGroup {
     private final List<Credit> credits = new ArrayList<>();
     private int bytes;
 
@@ -31,11 +30,6 @@ final class CreditPart extends Part {
     @Override
     int bytes() {
         return bytes;
-    }
-
-    @Override
-    void explain(Stored stored, int first, List<ItemResult> results) {
-        throw new IllegalStateException("no click shard stores credits");
     }
 
     ItemResult resultOf(CreditRequests.NotAccepted item) {

@@ -11,7 +11,7 @@ import tools.jackson.core.sym.PropertyNameMatcher;
  * Reads one kind of item into fields of its own, which the next item overwrites. Reading and keeping are two steps,
  * because what follows an item on its line can still spoil it. A field that is null counts as absent.
  */
-abstract class ItemReader<P extends Part> {
+abstract class ItemReader<P extends ItemGroup> {
     private final FieldNames names;
     private final FieldReader values = new FieldReader();
     private int seen;

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one request, sorted into parts by click shard as they are read. */
-final class ParsedBatch<P extends Part> {
+final class ParsedBatch<P extends ItemGroup> {
     static final int MAX_ITEMS = 10_000;
     /** More than the most clicks can take, so only long verdicts are ever split. */
     private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);

@@ -316,8 +316,8 @@ class ItemScannerTest {
                 return List.of(problem.detail());
             }
             List<Object> outcome = new ArrayList<>(List.of(batch.items(), batch.invalid()));
-            for (ParsedBatch.Routed<? extends Part> routed : batch.parts()) {
-                Part part = routed.part();
+            for (ParsedBatch.Routed<? extends ItemGroup> routed : batch.parts()) {
+                ItemGroup part = routed.part();
                 outcome.add(routed.shard());
                 outcome.add(
                         IntStream.range(0, part.items()).mapToObj(part::indexOf).toList());
