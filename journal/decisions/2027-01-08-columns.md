@@ -92,6 +92,7 @@ its viral ad flatters that. Writing takes 40 to 65 ns more, and reading a click 
 
 Such a dictionary has up to 1 MB, and Parquet has one checksum for a page. Reading it whole for each void would have cost about 100 µs, or 1 µs an attempt. So every 128th entry is a
 checksum, which no row uses. A table of our own in place of fastutil's map took 34 ns against 38, and was dropped.
+The recount has a page reader of its own for old rows, which was overlooked at first: no test gave it wide ids.
 
 ## The next segment
 

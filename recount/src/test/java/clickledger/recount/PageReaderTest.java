@@ -1,5 +1,11 @@
 package clickledger.recount;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -11,6 +17,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PageReaderTest {
+    @Test
+    void readsIdsThroughTheirDictionariesAndNoticesDamageThere(@TempDir Path folder) throws IOException {
+        long[] ads = new SplittableRandom(1).longs(5000, 1, Long.MAX_VALUE).toArray();
+        List<Row> log = IntStream.range(0, 140_000)
+                .<Row>mapToObj(row -> new Row.Attempt(5, "c" + row, ads[row % 700], ads[row % ads.length], 5, 1))
+                .toList();
+        String name = StoredArchive.write(log, folder, log::size).getFirst().attempts().name();
+        Path path = folder.resolve(name);
+
+        try (PageReader reader = new PageReader(name, path)) {
+            for (int row = 0; row < log.size(); row += 61) {
+                assertThat(reader.value("advertiser_id", row)).isEqualTo(ads[row % 700]);
+                assertThat(reader.value("ad_id", row)).isEqualTo(ads[row % ads.length]);
+            }
+        }
+
+        byte[] bytes = Files.readAllBytes(path);
+        byte[] entry = ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(ads[4000])).array();
+        bytes[new String(bytes, ISO_8859_1).indexOf(new String(entry, ISO_8859_1))] ^= 1;
+        try (PageReader reader = new PageReader(name, Files.write(folder.resolve("damaged"), bytes))) {
+            assertThatThrownBy(() -> reader.value("ad_id", 4000)).hasMessageContaining("fails its checksum");
+        }
+    }
+
     @Test
     void readsThePagesThatTheWriterCompressesItself(@TempDir Path folder) {
         SplittableRandom random = new SplittableRandom(1);
