@@ -1,12 +1,11 @@
 package clickledger.recount;
 
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.column.values.deltalengthbytearray.DeltaLengthByteArrayValuesReader;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.CompressionCodec;
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class PageReader implements AutoCloseable {
     private static final int TRAILER_BYTES = 8;
 
- /** In a dictionary of integers, the last of so many entries holds their number among such pieces, above their CRC-32. */
- private static final int PIECE_ENTRIES = 128;
+    /** In a dictionary of integers, the last of so many entries holds their number among such pieces, above their CRC-32. */
+    private static final int PIECE_ENTRIES = 128;
 
     private final String name;
     private final RandomAccessFile file;
@@ -136,30 +136,31 @@ public final class PageReader implements AutoCloseable {
     }
 
     /** Gives the numbers of a page's entries in its dictionary. */
- private static final class EntryReader extends ValuesReader {
- private RunLengthBitPackingHybridDecoder decoder = new RunLengthBitPackingHybridDecoder(0, InputStream.nullInputStream());
+    private static final class EntryReader extends ValuesReader {
+        private RunLengthBitPackingHybridDecoder decoder =
+                new RunLengthBitPackingHybridDecoder(0, InputStream.nullInputStream());
 
- @Override
- public void initFromPage(int rows, ByteBufferInputStream data) throws IOException {
- decoder = new RunLengthBitPackingHybridDecoder(data.read(), data);
- }
+        @Override
+        public void initFromPage(int rows, ByteBufferInputStream data) throws IOException {
+            decoder = new RunLengthBitPackingHybridDecoder(data.read(), data);
+        }
 
- @Override
- public int readInteger() {
- try {
- return decoder.readInt();
- } catch (IOException e) {
- throw new UncheckedIOException(e);
- }
- }
+        @Override
+        public int readInteger() {
+            try {
+                return decoder.readInt();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
 
- @Override
- public void skip() {
- readInteger();
- }
- }
+        @Override
+        public void skip() {
+            readInteger();
+        }
+    }
 
- /** One column, which stands before a row of one of its pages. */
+    /** One column, which stands before a row of one of its pages. */
     private final class Column {
         private final int number;
         private final SchemaElement schema;
@@ -168,8 +169,8 @@ public final class PageReader implements AutoCloseable {
         private long groupStart;
         private long groupEnd;
         private boolean compressed;
- private long dictionaryOffset;
- private boolean hasEntries;
+        private long dictionaryOffset;
+        private boolean hasEntries;
         private List<PageLocation> pages = List.of();
         private int page;
         private long nextRow;
@@ -202,26 +203,28 @@ public final class PageReader implements AutoCloseable {
                 return null;
             }
             if (hasEntries) {
- return entry(values.readInteger());
- }
- return isText ? values.readBytes().toStringUsingUTF8() : Long.valueOf(values.readLong());
+                return entry(values.readInteger());
+            }
+            return isText ? values.readBytes().toStringUsingUTF8() : Long.valueOf(values.readLong());
         }
 
         /** The dictionary is whole pieces behind a short header, and ends where the pages begin. */
- private long entry(int entry) throws IOException {
- int pieceBytes = PIECE_ENTRIES * Long.BYTES;
- long end = pages.getFirst().getOffset();
- long place = entry / PIECE_ENTRIES;
- long offset = dictionaryOffset + (end - dictionaryOffset) % pieceBytes + place * pieceBytes;
- require(offset < end, "a row has an entry that its dictionary lacks");
- ByteBuffer piece = ByteBuffer.wrap(read(offset, pieceBytes)).order(ByteOrder.LITTLE_ENDIAN);
- CRC32 crc = new CRC32();
- crc.update(piece.array(), 0, pieceBytes - Long.BYTES);
- require(piece.getLong(pieceBytes - Long.BYTES) == (Long.MIN_VALUE | place << Integer.SIZE | crc.getValue()), "a piece of a dictionary fails its checksum");
- return piece.getLong(entry % PIECE_ENTRIES * Long.BYTES);
- }
+        private long entry(int entry) throws IOException {
+            int pieceBytes = PIECE_ENTRIES * Long.BYTES;
+            long end = pages.getFirst().getOffset();
+            long place = entry / PIECE_ENTRIES;
+            long offset = dictionaryOffset + (end - dictionaryOffset) % pieceBytes + place * pieceBytes;
+            require(offset < end, "a row has an entry that its dictionary lacks");
+            ByteBuffer piece = ByteBuffer.wrap(read(offset, pieceBytes)).order(ByteOrder.LITTLE_ENDIAN);
+            CRC32 crc = new CRC32();
+            crc.update(piece.array(), 0, pieceBytes - Long.BYTES);
+            require(
+                    piece.getLong(pieceBytes - Long.BYTES) == (Long.MIN_VALUE | place << Integer.SIZE | crc.getValue()),
+                    "a piece of a dictionary fails its checksum");
+            return piece.getLong(entry % PIECE_ENTRIES * Long.BYTES);
+        }
 
- private boolean isPresent() {
+        private boolean isPresent() {
             return presence == null || presence.readInteger() == 1;
         }
 
@@ -233,7 +236,7 @@ public final class PageReader implements AutoCloseable {
             ColumnChunk chunk = groups.get(nextGroup - 1).getColumns().get(number);
             compressed = chunk.getMeta_data().getCodec() == CompressionCodec.ZSTD;
             dictionaryOffset = chunk.getMeta_data().getDictionary_page_offset();
- pages = Util.readOffsetIndex(new ByteArrayInputStream(
+            pages = Util.readOffsetIndex(new ByteArrayInputStream(
                             read(chunk.getOffset_index_offset(), chunk.getOffset_index_length())))
                     .getPage_locations();
             page = 0;
@@ -261,8 +264,10 @@ public final class PageReader implements AutoCloseable {
             int rows = header.getData_page_header().getNum_values();
             require(rows == pageEnd - nextRow, "a page has other rows than its offset index says");
             Encoding encoding = header.getData_page_header().getEncoding();
- hasEntries = !isText && dictionaryOffset != 0 && encoding == Encoding.RLE_DICTIONARY;
- require(hasEntries || encoding == (isText ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED),
+            hasEntries = !isText && dictionaryOffset != 0 && encoding == Encoding.RLE_DICTIONARY;
+            require(
+                    hasEntries
+                            || encoding == (isText ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED),
                     "a page has a strange encoding");
             ByteBufferInputStream data =
                     ByteBufferInputStream.wrap(ByteBuffer.wrap(compressed ? Zstd.decompress(content) : content));
@@ -270,7 +275,9 @@ public final class PageReader implements AutoCloseable {
                 presence = new RunLengthBitPackingHybridValuesReader(1);
                 presence.initFromPage(rows, data);
             }
-            values = hasEntries ? new EntryReader() : isText ? new DeltaLengthByteArrayValuesReader() : new DeltaBinaryPackingValuesReader();
+            values = hasEntries
+                    ? new EntryReader()
+                    : isText ? new DeltaLengthByteArrayValuesReader() : new DeltaBinaryPackingValuesReader();
             values.initFromPage(rows, data);
         }
 

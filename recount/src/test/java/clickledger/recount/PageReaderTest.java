@@ -1,17 +1,17 @@
 package clickledger.recount;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +23,10 @@ class PageReaderTest {
         List<Row> log = IntStream.range(0, 140_000)
                 .<Row>mapToObj(row -> new Row.Attempt(5, "c" + row, ads[row % 700], ads[row % ads.length], 5, 1))
                 .toList();
-        String name = StoredArchive.write(log, folder, log::size).getFirst().attempts().name();
+        String name = StoredArchive.write(log, folder, log::size)
+                .getFirst()
+                .attempts()
+                .name();
         Path path = folder.resolve(name);
 
         try (PageReader reader = new PageReader(name, path)) {
@@ -34,7 +37,9 @@ class PageReaderTest {
         }
 
         byte[] bytes = Files.readAllBytes(path);
-        byte[] entry = ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(ads[4000])).array();
+        byte[] entry = ByteBuffer.allocate(Long.BYTES)
+                .putLong(Long.reverseBytes(ads[4000]))
+                .array();
         bytes[new String(bytes, ISO_8859_1).indexOf(new String(entry, ISO_8859_1))] ^= 1;
         try (PageReader reader = new PageReader(name, Files.write(folder.resolve("damaged"), bytes))) {
             assertThatThrownBy(() -> reader.value("ad_id", 4000)).hasMessageContaining("fails its checksum");

@@ -19,6 +19,9 @@ final class ClickPart extends Part {
     /** What the numbers of a usual row count for, as in {@link AttemptRows#plainBytes}. */
     private static final int NUMBER_BYTES = 16;
 
+    /** A packer's buffers stay as large as its largest message. */
+    private static final int MAX_KEPT_BYTES = 512 << 10;
+
     private static final ThreadLocal<@Nullable AttemptPacker> IDLE_PACKER = new ThreadLocal<>();
 
     /** Null once the part is packed, so that rows under way are held only once. */
@@ -43,7 +46,7 @@ final class ClickPart extends Part {
             count += part.items();
         }
         StoreAttempts message = new StoreAttempts(packer.finish(), count, digest);
-        IDLE_PACKER.set(packer);
+        IDLE_PACKER.set(message.rows().length <= MAX_KEPT_BYTES ? packer : null);
         for (ClickPart part : parts) {
             part.clicks = null;
             part.message = message;

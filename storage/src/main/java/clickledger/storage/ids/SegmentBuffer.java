@@ -87,13 +87,13 @@ final class SegmentBuffer {
         return new SegmentBuffer(number + 1, nextPosition(), room);
     }
 
+    boolean needsNextSoon() {
+        return nextRoom == null && marks.length >= MIN_PREPARED_ROWS && !hasGrown && rows >= marks.length / 3 * 2;
+    }
+
     /** See {@link clickledger.core.clicks.ids.IdIndex#prepareRoll}. */
-    @Nullable
     Runnable prepareNext() {
         int rowRoom = marks.length;
-        if (nextRoom != null || rowRoom < MIN_PREPARED_ROWS || hasGrown || rows < rowRoom / 3 * 2) {
-            return null;
-        }
         int byteRoom = (int) ((long) bytes.size() * rowRoom / rows);
         boolean withTable = isIndexed();
         AtomicReference<SegmentRoom> made = new AtomicReference<>();

@@ -246,7 +246,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public @Nullable Runnable prepareRoll() {
-        return segments.open().prepareNext();
+        return segments.prepareRoll();
     }
 
     @Override

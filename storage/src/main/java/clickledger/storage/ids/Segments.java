@@ -153,6 +153,21 @@ final class Segments {
         return segment;
     }
 
+    /** The next segment must fit in the budget already, so this lets go of what the roll would. */
+    @Nullable
+    Runnable prepareRoll() {
+        if (!open.needsNextSoon()) {
+            return null;
+        }
+        long roomBytes = bufferBudgetBytes - 2 * open.memoryBytes();
+        while (bufferBytes() > roomBytes
+                && firstBuffered < open.number()
+                && get(firstBuffered).canDropBuffer()) {
+            get(firstBuffered++).dropBuffer();
+        }
+        return bufferBytes() <= roomBytes ? open.prepareNext() : null;
+    }
+
     void expire(long stampMs) {
         nowMs = stampMs;
 
