@@ -60,7 +60,6 @@ None of these changes a rule that the model has.
 | Mends are refused for moved ids | Both shards mend all ids of their histories | The recount's digests cover the whole archive. A child that checked only its own rows would keep a wrong inherited decision |
 | An export holds an inherited row once | Each shard's folder is whole | Carried files are fixed by the seal, and two shards' recounts would have had to agree on who carries a row. The manual's SQL takes a repeated row for a duplicate, which a property test shows |
 | Drop inherited days after 190 days, and have repairs ask the storer | Drop them after 260 | That covers the rebuilding of a verdict run, so only a locator's last day has no replay |
-| Hard links where a node has the parent | Copies | Not built. It would save room and time when shards are added without nodes |
 
 ## What the real code added to the model
 
@@ -73,4 +72,12 @@ None of these changes a rule that the model has.
 
 ## The pause
 
-Not measured yet.
+One run, before inherited files were linked. Three primed nodes shared six cores of a 32-core virtual machine, whose other cores and disk were busy. Under 250,000 attempts/s of the default traffic they grew from three click shards to six in 22 s.
+
+| | |
+|---|---|
+| From each fence to the child's logged opening | 666, 276 and 185 ms |
+| Confirmation over the 45 s around it: p50, p99, longest | 11, 434 and 970 ms |
+| Requests sent again; totals | None; exact in 300 advertisers |
+
+Nearly every request of 100 clicks has one in the moving range, so its whole answer waits. The shards held a minute's ids, so this says nothing of the fingerprints of a full day.

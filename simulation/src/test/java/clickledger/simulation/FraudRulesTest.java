@@ -17,6 +17,7 @@ import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.ShardMap;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -50,7 +51,15 @@ class FraudRulesTest {
     void everyRuleVoidsExactlyItsClicksAndIsRetractedWhole() {
         List<Long> seeds =
                 LongStream.range(0, Long.getLong("rules.schedules", 60)).boxed().toList();
-        List<Long> voids = Runs.all(seeds, seed -> "seed " + seed, seed -> new Run(seed).run());
+        List<Long> voids = Runs.all(seeds, seed -> "seed " + seed, seed -> new Run(seed).run(false));
+        assertThat(voids.stream().mapToLong(Long::longValue).sum()).isGreaterThan(20L * seeds.size());
+    }
+
+    @Test
+    void soDoesItWhileClickShardsAreAdded() {
+        List<Long> seeds =
+                LongStream.range(0, Long.getLong("rules.schedules", 12)).boxed().toList();
+        List<Long> voids = Runs.all(seeds, seed -> "seed " + seed, seed -> new Run(seed).run(true));
         assertThat(voids.stream().mapToLong(Long::longValue).sum()).isGreaterThan(20L * seeds.size());
     }
 
@@ -114,26 +123,31 @@ class FraudRulesTest {
         }
 
         /** Returns how many clicks the rules voided. */
-        long run() {
+        long run(boolean grows) {
             Faults faults = new Faults(world);
-            faults.start();
+            GrowthOperator operator = new GrowthOperator(world);
             for (int step = 0; step < 120; step++) {
+                // Rules are at work by the first hand-over, which has begun by the first fault.
+                if (grows && step == 40) {
+                    operator.want(3);
+                }
+                if (step == (grows ? 45 : 0)) {
+                    faults.start();
+                }
                 scheduler.runFor(random.nextInt(400));
                 act();
             }
             faults.heal();
             scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+            if (grows) {
+                operator.awaitEnd();
+            }
             // This one finds its clicks only in the Parquet files.
             time.advanceTo(createdMs + 6 * DAY_MS);
+            // Four that watch with a limit would have it refused.
+            awaitFinishedRules();
             inspector.await(ShardId.CONTROL, new RuleRequests.Create("last", terms(), "test"), _ -> true);
-            List<Rule> finished = inspector
-                    .await(
-                            ShardId.CONTROL,
-                            new RuleRequests.ListRules(Long.MAX_VALUE, 100),
-                            page -> page.rules().stream()
-                                    .allMatch(rule -> rule.outcome().state() == Rule.State.DONE
-                                            || rule.outcome().state() == Rule.State.RETRACTED))
-                    .rules();
+            List<Rule> finished = awaitFinishedRules();
             time.advanceTo(createdMs + 8 * DAY_MS);
             List<Truth> shards = archived(createdMs + 7 * DAY_MS);
             List<Truth.Judged> rows =
@@ -144,13 +158,24 @@ class FraudRulesTest {
                     .sum();
         }
 
+        private List<Rule> awaitFinishedRules() {
+            return inspector
+                    .await(
+                            ShardId.CONTROL,
+                            new RuleRequests.ListRules(Long.MAX_VALUE, 100),
+                            page -> page.rules().stream()
+                                    .allMatch(rule -> rule.outcome().state() == Rule.State.DONE
+                                            || rule.outcome().state() == Rule.State.RETRACTED))
+                    .rules();
+        }
+
         void voidAndRetractWhileAShardRefuses() {
             List<ShardId> shards = world.spec().initialMap().clickShards();
             int clicks = 60;
             for (int i = 0; i < clicks; i++) {
                 Attempt click = new Attempt("c" + i, 1, 1, createdMs, 5, null);
                 inspector.ask(
-                        world.spec().initialMap().clickShardOf(click.clickId()),
+                        world.shardMap().clickShardOf(click.clickId()),
                         new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
             }
             RuleTerms terms =
@@ -208,7 +233,7 @@ class FraudRulesTest {
                 for (int i = 0; i < 3; i++) {
                     Attempt click = click();
                     send(
-                            world.spec().initialMap().clickShardOf(click.clickId()),
+                            world.shardMap().clickShardOf(click.clickId()),
                             new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
                 }
             }
@@ -246,8 +271,9 @@ class FraudRulesTest {
         }
 
         private List<Truth> archived(long throughMs) {
-            List<Truth> all = new ArrayList<>();
-            for (ShardId shard : world.spec().initialMap().clickShards()) {
+            List<List<ArchiveRows.Row>> all = new ArrayList<>();
+            ShardMap map = world.shardMap();
+            for (ShardId shard : map.clickShards()) {
                 Member holder = world.group(shard).members().getFirst();
                 List<ArchiveRows.Row> rows = inspector
                         .await(
@@ -259,10 +285,11 @@ class FraudRulesTest {
                         .segments()
                         .stream()
                         .flatMap(segment -> archive.of(segment, holder.disk().files()).stream())
+                        .filter(row -> row.position() >= map.ancestryOf(shard).firstPosition())
                         .toList();
-                all.add(Truth.of(world.spec().calendar(), rows));
+                all.add(rows);
             }
-            return all;
+            return Truth.ofAll(world.spec().calendar(), all);
         }
 
         private void check(Rule rule, List<Truth.Judged> rows, Set<Attempt> voidClicks) {

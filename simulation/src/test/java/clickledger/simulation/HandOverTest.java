@@ -18,6 +18,7 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
+import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.explain.ReadStory;
@@ -309,5 +310,22 @@ class HandOverTest {
         assertThat(restored.world().shardMap().births())
                 .as("a restore drops the plan")
                 .isEqualTo(snapshot.shardMap().births());
+    }
+
+    @Test
+    void rowsThatTheParentHadSetAsideAreSentToTheirNewOwner() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        List<Attempt> dropped = List.of(script.moving(), script.staying(), script.moving());
+        script.grow();
+        script.send(dropped.getLast());
+        script.schedule.writers().sent.addAll(dropped);
+
+        long[] stampsMs = dropped.stream().mapToLong(Attempt::eventTimeMs).toArray();
+        Stored stored = script.askThroughANode(PARENT, RescuedAttempts.of(dropped, stampsMs, true))
+                .resultNow();
+
+        assertThat(IntStream.range(0, dropped.size()).mapToObj(stored::status))
+                .containsExactly(ACCEPTED, ACCEPTED, DUPLICATE);
+        script.end();
     }
 }

@@ -106,6 +106,13 @@ class GrownClusterTest {
                         .err())
                 .contains("must be from 4 to 12");
         assertThat(client.get("/v1/nodes").get("click_shards").intValue()).isEqualTo(4);
+        // A replica that lags may have fetched it instead.
+        Path part = Path.of("files", "manifest-" + OLD_DAY + ".part");
+        assertThat(cluster.configs())
+                .anySatisfy(node -> assertThat(Files.isSameFile(
+                                node.dataDir().resolve("click-0").resolve(part),
+                                node.dataDir().resolve("click-3").resolve(part)))
+                        .isTrue());
     }
 
     private void writeAfter() {

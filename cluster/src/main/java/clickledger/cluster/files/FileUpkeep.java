@@ -56,7 +56,7 @@ public final class FileUpkeep {
         this.owner = owner;
         run = new RunScope(services.loop(), files, store, owner::hasEnded);
         copier = copierAt(services.copyPace());
-        inheritance = new Inheritance(run, copier);
+        inheritance = new Inheritance(run, store, copier);
         record = new ScrubRecord(run);
         repairs = new RepairQueue(run, new ByOtherReplicas(), record);
     }

@@ -1,10 +1,10 @@
 package clickledger.cluster.files;
 
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -23,6 +23,7 @@ public final class Inheritance {
     private static final long SWEEP_MS = 10_000;
 
     private final RunScope run;
+    private final Disk.Store store;
     private final FileCopier own;
     private final ShardFolder folder;
 
@@ -31,7 +32,8 @@ public final class Inheritance {
 
     private String sweptBefore = "";
 
-    Inheritance(RunScope run, FileCopier own) {
+    Inheritance(RunScope run, Disk.Store store, FileCopier own) {
+        this.store = store;
         this.run = run;
         this.own = own;
         folder = own.folder();
@@ -47,9 +49,8 @@ public final class Inheritance {
 
     /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
     public CompletableFuture<Done> take(ShardId parent, List<FileRef> listed, boolean urgent) {
-        FileCopier parents =
-                new FileCopier(own.services(), new ShardFolder(folder.disk(), parent), own.store(), own.pace());
-        FileWalk walk = new FileWalk(seen, own.store(), new FileCheck(run.loop, folder, own.pace()));
+        FileCopier parents = new FileCopier(own.services(), new ShardFolder(folder.disk(), parent), store, own.pace());
+        FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, own.pace()));
         walk.isCopying = true;
         return run.inFolder(() -> walk.walk(listed, this::isTrusted, named -> fetch(parents, named.file(), urgent)))
                 .thenApply(done -> {
@@ -85,7 +86,7 @@ public final class Inheritance {
 
     /** Whatever its checkpoint says, it deletes no day that has a file which its own shard stored. The part goes last, since it lists the rest. */
     private Done deleteDaysBefore(String firstPart) throws IOException {
-        FileStore store = own.store();
+
         for (String part : store.listWorkingFiles(ArchiveNames.DAY_PREFIX)) {
             if (part.compareTo(firstPart) < 0) {
                 List<FileRef> named = CheckpointPart.namedIn(
@@ -107,6 +108,25 @@ public final class Inheritance {
     }
 
     private CompletableFuture<Boolean> fetch(FileCopier parents, FileRef file, boolean urgent) {
+        return link(parents.folder(), file)
+                .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : copy(parents, file, urgent))
+                .thenCompose(here -> run.loop.blocking(() -> {
+                    if (here && ArchiveNames.segmentOf(file.name()).isPresent()) {
+                        store.keepForEver(file.name());
+                    }
+                    return here;
+                }));
+    }
+
+    /** Where this node has the parent too, the child's file takes no room. */
+    private CompletableFuture<Boolean> link(ShardFolder parents, FileRef file) {
+        return new FileCheck(run.loop, parents, own.pace())
+                .isIntact(file)
+                .thenCompose(intact ->
+                        run.loop.blocking(() -> intact && store.link(file.name(), parents.pathOf(file.name()))));
+    }
+
+    private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {
         int self = own.services().self();
         return run.loop
                 .blocking(() -> urgent || own.services().space().canSpare(file.sizeBytes()))
@@ -120,11 +140,6 @@ public final class Inheritance {
                 })
                 .thenCompose(search ->
                         search.copied() ? CompletableFuture.completedFuture(search) : own.borrowFromAny(file, 0))
-                .thenCompose(search -> run.loop.blocking(() -> {
-                    if (search.copied() && ArchiveNames.segmentOf(file.name()).isPresent()) {
-                        own.store().keepForEver(file.name());
-                    }
-                    return search.copied();
-                }));
+                .thenApply(FileCopier.Search::copied);
     }
 }

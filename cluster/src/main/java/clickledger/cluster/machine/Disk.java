@@ -20,6 +20,11 @@ public interface Disk {
         /** Makes the next read open the file anew, so that it notices one that was removed or replaced from outside. */
         void forget(String name);
 
+        /** Takes in a file of another folder of the disk, so that both share its bytes. Says no, and changes nothing, where that can't be. */
+        default boolean link(String name, String path) {
+            return false;
+        }
+
         /** A number for the oldest read that has not returned, but for those of cold files. It doesn't wait for the disk. */
         OptionalLong oldestRead();
 

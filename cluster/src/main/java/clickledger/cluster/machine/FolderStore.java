@@ -3,15 +3,21 @@ package clickledger.cluster.machine;
 import clickledger.core.io.FileRef;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.WorkingFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** A replica's files on a {@link LocalDisk}. Opening it costs the same however many files are kept for ever. */
-record FolderStore(DiskFileStore files, WorkingFiles working) implements Disk.Store {
+record FolderStore(Path root, DiskFileStore files, WorkingFiles working) implements Disk.Store {
     static FolderStore open(Path folder) {
+        return open(folder, folder);
+    }
+
+    /** {@code root} is the disk's. */
+    static FolderStore open(Path root, Path folder) {
         WorkingFiles working = new WorkingFiles(folder);
-        return new FolderStore(new DiskFileStore(folder, WorkingFiles.draftsOf(folder)), working);
+        return new FolderStore(root, new DiskFileStore(folder, WorkingFiles.draftsOf(folder)), working);
     }
 
     @Override
@@ -22,6 +28,17 @@ record FolderStore(DiskFileStore files, WorkingFiles working) implements Disk.St
     @Override
     public Sink createUncached(String name) {
         return marking(name, files.createUncached(name));
+    }
+
+    @Override
+    public boolean link(String name, String path) {
+        try {
+            files.link(name, root.resolve(path));
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+        working.add(name);
+        return true;
     }
 
     @Override

@@ -246,7 +246,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Store openStore(String folder) {
-        return FolderStore.open(resolve(folder));
+        return FolderStore.open(root, resolve(folder));
     }
 
     @Override

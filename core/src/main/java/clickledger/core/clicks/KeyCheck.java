@@ -26,7 +26,7 @@ record KeyCheck(ReplicaContext context, Ownership ownership) {
         return switch (request) {
             case OfKeys<?> ranged ->
                 whileTrue(() -> ownership.keys().equals(ranged.keys()), () -> handler.apply(ranged.request()));
-            case ReadStory _, ChangeReads.ReadChanges _, LookUpVerdicts _ ->
+            case ReadStory _, ChangeReads.ReadChanges _, LookUpVerdicts _, RescuedAttempts _, RescuedVerdicts _ ->
                 whileTrue(
                         () -> clickIds(request).stream().allMatch(ownership.keys()::containsClickId),
                         () -> handler.apply(request));

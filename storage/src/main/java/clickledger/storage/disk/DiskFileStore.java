@@ -123,6 +123,20 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         return create(name, DraftFile.Uncached::new);
     }
 
+    /** Gives a finished file of the same disk a second name here. A cold file is its own replica's to delete, so it is refused. */
+    public void link(String name, Path existing) throws IOException {
+        Path draft = Files.createLink(draftOf(drafts.resolve(path(name).getFileName())), existing);
+        if (Files.isSymbolicLink(draft)) {
+            Files.delete(draft);
+            throw new IOException(existing + " is in a cold folder");
+        }
+        Durable.move(draft, path(name));
+        // A rename between two names of one file leaves both.
+        Files.deleteIfExists(draft);
+        justDeleted.invalidate(name);
+        forget(name);
+    }
+
     private Sink create(String name, DraftFile.Opener opener) {
         try {
             return new DiskSink(opener, draftOf(drafts.resolve(path(name).getFileName())), path(name), () -> {

@@ -79,7 +79,7 @@ final class BatchIntake {
     CompletableFuture<Applied> deliver(DeliverBatches request) {
         ShardId source = ShardId.click(request.source());
         if (!positions.sources().has(source)) {
-            throw new Refusal(Refusal.Code.INVALID, "there is no click shard " + source.index());
+            throw new Refusal(Refusal.Code.INVALID, context.shard() + " has not heard of " + source);
         }
         if (request.batches().stream().anyMatch(batch -> batch.bytes() > DeltaBatch.MAX_ROW_BYTES)) {
             throw new Refusal(
