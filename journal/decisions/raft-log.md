@@ -1,5 +1,7 @@
 # A log of our own
 
+Superseded in part by [recycled logs](recycled-logs.md): files are now written over, and a torn tail is known by trailers in the sectors.
+
 ## The problem
 
 With [Ratis's log](replication-library.md), a 50 KB entry cost 3.0 ms of CPU over three replicas. At 1 million attempts/s Ratis's
