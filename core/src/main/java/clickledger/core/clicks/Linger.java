@@ -5,8 +5,11 @@ package clickledger.core.clicks;
  * an entry waits for as many messages as the last beats brought, and no longer. Where messages come one at a time, it leaves at once.
  */
 final class Linger {
-    /** How far apart the messages of one beat arrive. */
-    private static final long GATHER_MS = 2;
+    /** How far apart the messages of one beat arrive. Large ones take their gateways longer to read. */
+    private static final long LEAST_GATHER_MS = 2;
+
+    private static final long MOST_GATHER_MS = 4;
+    private static final int CLICKS_PER_GATHER_MS = 1000;
 
     /** How long after the last beat the next one is still expected. */
     private static final long NEXT_BEAT_MS = 12;
@@ -15,6 +18,7 @@ final class Linger {
     private static final long LULL_MS = 100;
 
     private long beatMs;
+    private long gatherMs = LEAST_GATHER_MS;
     private int messages;
     private int lastMessages;
     private int earlierMessages;
@@ -24,18 +28,18 @@ final class Linger {
         beatMs = nowMs - LULL_MS;
     }
 
-    /** A message of clicks has come. */
-    void arrived(long nowMs) {
+    void arrived(long nowMs, int clicks) {
         if (nowMs - beatMs >= LULL_MS) {
             messages = 0;
             lastMessages = 0;
         }
-        if (nowMs - beatMs > GATHER_MS) {
+        if (nowMs - beatMs > gatherMs) {
             expectedMessages = median(messages, lastMessages, earlierMessages);
             earlierMessages = lastMessages;
             lastMessages = messages;
             messages = 0;
             beatMs = nowMs;
+            gatherMs = Math.min(MOST_GATHER_MS, LEAST_GATHER_MS + clicks / CLICKS_PER_GATHER_MS);
         }
         messages++;
     }
@@ -49,7 +53,7 @@ final class Linger {
         if (!hasClicks) {
             return beatMs + NEXT_BEAT_MS;
         }
-        return messages >= expectedMessages ? waitingSinceMs : Math.min(beatMs, waitingSinceMs) + GATHER_MS;
+        return messages >= expectedMessages ? waitingSinceMs : Math.min(beatMs, waitingSinceMs) + gatherMs;
     }
 
     private static int median(int a, int b, int c) {

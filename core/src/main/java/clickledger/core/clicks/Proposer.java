@@ -85,7 +85,7 @@ final class Proposer {
         }
         (pending instanceof Pending.Verdicts ? verdictQueue : queue).add(pending);
         if (pending instanceof Pending.Attempts) {
-            linger.arrived(loop.elapsedMs());
+            linger.arrived(loop.elapsedMs(), pending.rows());
         }
         if (term.hasEnded()) {
             stop();

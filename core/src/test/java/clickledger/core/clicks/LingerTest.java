@@ -10,7 +10,7 @@ class LingerTest {
     @Test
     void messagesThatComeOneAtATimeLeaveAtOnce() {
         for (long nowMs = 100; nowMs < 200; nowMs += 4) {
-            linger.arrived(nowMs);
+            linger.arrived(nowMs, 30);
             assertThat(linger.dueMs(true, nowMs)).isEqualTo(nowMs);
         }
     }
@@ -19,17 +19,26 @@ class LingerTest {
     void anEntryWaitsForTheRestOfItsBeatButNotForEver() {
         beatsOfThreeUntil(200);
 
-        linger.arrived(200);
-        linger.arrived(201);
+        linger.arrived(200, 30);
+        linger.arrived(201, 30);
         assertThat(linger.dueMs(true, 200)).isEqualTo(202);
-        linger.arrived(201);
+        linger.arrived(201, 30);
         assertThat(linger.dueMs(true, 200)).isEqualTo(200);
+    }
+
+    @Test
+    void largeMessagesAreWaitedForLonger() {
+        beatsOfThreeUntil(200);
+
+        linger.arrived(200, 5000);
+        linger.arrived(203, 5000);
+        assertThat(linger.dueMs(true, 200)).isEqualTo(204);
     }
 
     @Test
     void oneChanceMeetingMakesNobodyWait() {
         for (long nowMs : new long[] {100, 104, 108, 108, 112}) {
-            linger.arrived(nowMs);
+            linger.arrived(nowMs, 30);
         }
         assertThat(linger.dueMs(true, 112)).isEqualTo(112);
     }
@@ -38,7 +47,7 @@ class LingerTest {
     void aMessageLeavesAtOnceAfterALull() {
         beatsOfThreeUntil(200);
 
-        linger.arrived(400);
+        linger.arrived(400, 30);
         assertThat(linger.dueMs(true, 400)).isEqualTo(400);
     }
 
@@ -52,9 +61,9 @@ class LingerTest {
 
     private void beatsOfThreeUntil(long endMs) {
         for (long nowMs = 100; nowMs < endMs; nowMs += 5) {
-            linger.arrived(nowMs);
-            linger.arrived(nowMs);
-            linger.arrived(nowMs + 1);
+            linger.arrived(nowMs, 30);
+            linger.arrived(nowMs, 30);
+            linger.arrived(nowMs + 1, 30);
         }
     }
 }

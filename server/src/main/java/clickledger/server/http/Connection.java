@@ -35,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_PIPELINED = 128;
     private static final int CHECKS_PER_SLOW_LIMIT = 4;
+    private static final int WAKES_PER_CHECK = 20;
     /** A refused body is read and dropped, to keep the connection, unless it is larger than any route takes. */
     private static final long MAX_DROPPED_BYTES = 32 << 20;
 
@@ -78,7 +79,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         loop = (NetworkLoop) channel.eventLoop();
         writer = new ReplyWriter(channel);
         long periodMs = limits.slowMs() / CHECKS_PER_SLOW_LIMIT;
-        watchdog = loop.scheduleWithFixedDelay(this::check, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        // On a grid, so that thousands of connections wake their loop only a few times a second.
+        long firstMs = periodMs - Math.floorMod(Elapsed.nowMs(), Math.max(1, periodMs / WAKES_PER_CHECK));
+        watchdog = loop.scheduleAtFixedRate(this::check, firstMs, periodMs, TimeUnit.MILLISECONDS);
     }
 
     /** Starts the clock on a request, since the decoder says nothing until a head is whole. */
