@@ -26,6 +26,11 @@ took about as long in the second run before as in the run after, so compare thos
 
 So these stages save 150 to 200 ns, and **miss the floor by nearly half**. A fifth fewer bytes pass the sockets and the logs, which was not timed apart.
 
+One later run, with the small changes below and only two replicas computing, gave 591: 209, 47, 20, 33, 3, 164 and 115. At 700,000/s, one run each, the whole cluster took
+1.2 µs more with 63-bit ids and long sources, and 0.9 more with ids of 128 characters. Parquet, mostly zstd, was 350 ns of either.
+
+Allocation hardly fell. These stages took about 430 bytes an attempt before and 400 after, of the cluster's 1,200, in one sampled run each.
+
 `ParserBenchmark`, from JSON to the message, two alternating runs. "After" includes the digest, which cost the leader another 28 ns before.
 
 | traffic | before, ns | after, ns | bytes sent | bytes allocated |
@@ -98,5 +103,6 @@ The recount has a page reader of its own for old rows, which was overlooked at f
 
 Readers on other threads hold views of a rolled segment, so its arrays can't be reused without counting them. Making the next ones right after a roll would keep one more
 segment in memory all the time. So they are made in the open segment's last quarter. The first two rolls after a start or a cut, and one whose size is unexpected, still allocate on the loop.
+So does one for which the budget has no room early. A test shows that a prepared roll allocates next to nothing; the pause itself was not timed again.
 
 Smaller rows uncovered a gap in the budget: once more than three rolled segments fitted in it, the open one was not counted.
