@@ -22,9 +22,15 @@ public final class LoopThread extends FastThreadLocalThread {
         setDaemon(true);
     }
 
+    /** A thread inherits the priority of the one that starts it, so only such a thread starts another. Others get a plain one. */
     static ThreadFactory factory(String name) {
         AtomicInteger numbers = new AtomicInteger();
-        return work -> new LoopThread(name + "-" + numbers.getAndIncrement(), work);
+        return work -> {
+            String numbered = name + "-" + numbers.getAndIncrement();
+            return Thread.currentThread() instanceof LoopThread
+                    ? new LoopThread(numbered, work)
+                    : Thread.ofPlatform().name(numbered).daemon().unstarted(work);
+        };
     }
 
     /** Runs the step, and then what it gave to socket loops, for which it must not wait. Any other kind of thread wakes them. */

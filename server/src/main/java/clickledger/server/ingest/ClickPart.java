@@ -12,6 +12,7 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A request's attempts for one shard. */
@@ -22,7 +23,8 @@ final class ClickPart extends Part {
     /** A packer's buffers stay as large as its largest message. */
     private static final int MAX_KEPT_BYTES = 512 << 10;
 
-    private static final ThreadLocal<@Nullable AttemptPacker> IDLE_PACKER = new ThreadLocal<>();
+    /** Not one for each thread, since any of dozens may end a round, and a packer keeps the buffer of its largest message. */
+    private static final AtomicReference<@Nullable AttemptPacker> IDLE_PACKER = new AtomicReference<>();
 
     /** Null once the part is packed, so that rows under way are held only once. */
     private @Nullable ParsedClicks clicks;
@@ -36,9 +38,9 @@ final class ClickPart extends Part {
     }
 
     static StoreAttempts join(List<ClickPart> parts) {
-        AttemptPacker packer = requireNonNullElseGet(IDLE_PACKER.get(), AttemptPacker::new);
+
         // A packer that fails halfway must not give its rows to the next message.
-        IDLE_PACKER.set(null);
+        AttemptPacker packer = requireNonNullElseGet(IDLE_PACKER.getAndSet(null), AttemptPacker::new);
         EntryDigest digest = EntryDigest.NONE;
         int count = 0;
         for (ClickPart part : parts) {
