@@ -64,6 +64,8 @@ None of these changes a rule that the model has.
 ## What the real code added to the model
 
 - **A lost log of a later shard.** A node looked for its shards in the first map and in its folders. With an empty data disk it had no replica of the child, so it could not answer for the lost log, and a rebooted peer stayed in doubt for ever. One of the first 80 aimed schedules found it. The marks name such a shard now.
+- **Founders that were set aside.** All nodes met read errors between the logging of the founders and their being told. An empty log doesn't know that it is a voter's, so none came back, and the cluster could never have grown again. One of 500 schedules found it. A node now looks for the founder's log when it is told.
+- **Damage among inherited files** stopped an opening child once for each file. It reads them all through after the first.
 - **Pruning a backup** failed on a snapshot from before a birth.
 - **Steps answered from memory.** The first version answered a repeated fence or release without logging it. A deposed leader would then say "called off" or "released" wrongly. This was found by reading.
 - **Founding in memory** was the first idea: draw an incarnation, and create the log only once the voters are logged. A restart of most nodes between the two would have left a group that can never vote. So the empty log comes first.

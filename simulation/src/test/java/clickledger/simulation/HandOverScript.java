@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.cluster.group.FoundGroup;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
 import clickledger.core.ledger.DeliverBatches;
@@ -47,6 +48,9 @@ final class HandOverScript {
 
     /** The nodes on which the child can copy no file. */
     final Set<Integer> unableToCopy = new HashSet<>();
+
+    /** Whether the child's nodes hear who its first voters are. */
+    boolean tellsFounders = true;
 
     private final WatchingRule rule;
     private final List<Gate> gates = new ArrayList<>();
@@ -268,6 +272,16 @@ final class HandOverScript {
                     && HandOverTampering.holdsAttempts((byte[]) arguments[0])) {
                 var _ = context.log(overtaking);
                 overtaking = null;
+            }
+            if (method.equals("shards") && !tellsFounders) {
+                return Interposer.around(
+                        Shards.class,
+                        (Shards) call.get(),
+                        (name, sent, send) -> name.equals("callNode")
+                                        && sent[1] instanceof FoundGroup found
+                                        && !found.voters().isEmpty()
+                                ? held()
+                                : send.get());
             }
             return method.equals("inherit") && unableToCopy.contains(context.node()) ? held() : call.get();
         });

@@ -87,6 +87,28 @@ final class HandOverStory {
         script.churnFiles(CHILD, script::moving);
     }
 
+    /** Every node sets its empty log aside, after the founders are logged and before they are told. */
+    static void readsFailDuringTheFounding(HandOverScript script) {
+        script.tellsFounders = false;
+        script.operator.want(1);
+        script.await(
+                "the founders are logged",
+                () -> !script.world.roster().growthOrNone().founders().isEmpty());
+        for (Node node : script.world.nodes()) {
+            node.expectDamage();
+            node.dataDisk().makeUnreadable(CHILD + "/log/raft-meta");
+            node.kill();
+            node.start();
+        }
+        script.pass(2000);
+        script.world.nodes().forEach(node -> node.dataDisk().mendSectors());
+        script.tellsFounders = true;
+        script.await(
+                "the logs were set aside",
+                () -> script.world.nodes().stream()
+                        .allMatch(node -> node.dataDisk().exists(CHILD + "/log.retired")));
+    }
+
     /** The group that was founded for it serves the next plan. */
     static void fenceArrivesAfterTheCallOff(HandOverScript script) {
         HandOverScript.Gate gate = script.growUpTo(PARENT, HandOver.Fence.class);

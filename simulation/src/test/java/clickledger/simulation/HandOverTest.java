@@ -116,6 +116,7 @@ class HandOverTest {
                     List.of(new Bug(
                             "control calls off alone", HandOverBugs::controlCallsOffAlone, "LIVE_AFTER_HEALING"))),
             new Story("warming comes after the fence", HandOverStory::warmingComesAfterTheFence, List.of()),
+            new Story("reads fail during the founding", HandOverStory::readsFailDuringTheFounding, List.of()),
             new Story(
                     "only copy is lost",
                     HandOverStory::onlyCopyIsLost,

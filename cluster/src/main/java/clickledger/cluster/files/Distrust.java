@@ -24,6 +24,10 @@ final class Distrust {
         untilMs = nowMs + LASTS_MS;
     }
 
+    boolean hasMetDamageLately(long nowMs) {
+        return nowMs < untilMs;
+    }
+
     void stoppedForOldFile() {
         stoppedForOldFile = true;
     }

@@ -30,6 +30,8 @@ public final class Inheritance {
     /** Apart from the replica's, whose next start must not rely on what was seen here. */
     private final FileSet seen;
 
+    private final boolean readsThrough;
+
     private String sweptBefore = "";
 
     Inheritance(RunScope run, Disk.Store store, FileCopier own) {
@@ -38,6 +40,7 @@ public final class Inheritance {
         this.own = own;
         folder = own.folder();
         seen = new FileSet(folder);
+        readsThrough = run.files.distrust.hasMetDamageLately(run.loop.elapsedMs());
     }
 
     /** It goes on until the run ends. */
@@ -100,11 +103,11 @@ public final class Inheritance {
         return Done.DONE;
     }
 
-    /** A file from before a restart was checked when it came. As at a start, checked reads and the scrubber find later damage. */
+    /** A file from before a restart was checked when it came. As at a start, it is read again only once a reader has met damage. */
     private boolean isTrusted(NamedFile named) {
         FileRef file = named.file();
         FileRef known = seen.progress().present.get(file.name());
-        return known == null ? !CheckpointPart.isPart(file) : known.equals(file);
+        return known == null ? !readsThrough && !CheckpointPart.isPart(file) : known.equals(file);
     }
 
     private CompletableFuture<Boolean> fetch(FileCopier parents, FileRef file, boolean urgent) {

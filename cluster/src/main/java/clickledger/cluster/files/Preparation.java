@@ -127,7 +127,13 @@ public final class Preparation {
                     walk.skipped = Set.of();
                     return walk.walk(listed, trusted, fetch);
                 })
-                .thenCompose(_ -> loop.blocking(() -> deleteUnlisted(unmet)));
+                .thenCompose(_ -> {
+                    if (listed.isEmpty() && !unmet.isEmpty()) {
+                        // A child may have more damage among the files that it has inherited.
+                        files.distrust.metDamage(loop.elapsedMs());
+                    }
+                    return loop.blocking(() -> deleteUnlisted(unmet));
+                });
     }
 
     private CompletableFuture<Boolean> fetch(FileRef file) {

@@ -308,6 +308,11 @@ public final class RaftHost implements ReplicaHost {
         RaftMember member =
                 member(request.shard()).orElseThrow(() -> ReplicaInstance.catchingUp(request.shard(), services.self()));
         member.found(request.voters());
+        if (member.log().lastIndex() < 0) {
+            request.voters().stream()
+                    .filter(founder -> founder.node() == services.self())
+                    .forEach(founder -> services.identity().recall(request.shard(), founder));
+        }
         return new FoundGroup.Founder(member.self());
     }
 

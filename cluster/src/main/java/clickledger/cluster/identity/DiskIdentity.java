@@ -118,6 +118,14 @@ public final class DiskIdentity {
         return withLogsOf(shard, logs -> logs.open(checkpoint));
     }
 
+    /** Has a founder's log come back, if a passing error set it aside while it was empty. The present log then fails. */
+    public void recall(ShardId shard, MemberId founder) {
+        ReplicaLogs logs = replicas.get(shard);
+        if (logs != null) {
+            logs.recall(founder.incarnation());
+        }
+    }
+
     public FirstDisks firstDisks() {
         return founding.known();
     }

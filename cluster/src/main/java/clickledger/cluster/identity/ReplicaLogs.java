@@ -73,6 +73,13 @@ final class ReplicaLogs {
                 }));
     }
 
+    /** See {@link DiskIdentity#recall}. */
+    void recall(long incarnation) {
+        if (current != null) {
+            lookFor(incarnation, current, Base.EMPTY);
+        }
+    }
+
     CompletableFuture<Done> dropRetired(RetiredLogs.Taker taker) {
         return inTurn(() -> blocking(loop, () -> stored.dropRetired(taker)));
     }

@@ -98,10 +98,9 @@ record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, Shard
         return findRetired(checkpoint, RecoveredLog::namesSelf);
     }
 
-    /** Likewise, of that incarnation, if a leader had taken it up and it doesn't know itself for a voter. */
+    /** Likewise, of that incarnation, if it doesn't know itself for a voter. */
     Optional<String> findRetiredNewcomer(long incarnation, Base checkpoint) throws IOException {
-        return findRetired(
-                checkpoint, log -> log.self().incarnation() == incarnation && log.hasBeenLed() && !log.namesSelf());
+        return findRetired(checkpoint, log -> log.self().incarnation() == incarnation && !log.namesSelf());
     }
 
     /** Has it change places with the current log, for the next {@link #open}. */
