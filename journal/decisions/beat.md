@@ -1,5 +1,7 @@
 # The beat
 
+Superseded by [Loops are locks](loops-are-locks.md) for the threads, the length of the beat and the linger. Beats of the wall clock remain.
+
 ## The problem
 
 In 0.1.0 the HTTP and peer threads took 1.4 cores at 250,000 attempts/s, or 5.5 µs an attempt, of which parsing was a tenth. They were
