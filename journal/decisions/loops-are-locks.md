@@ -105,7 +105,7 @@ At 1.7 million/s, in ns an attempt:
 | Peers, Raft and the transport of files | 480 | about 200 |
 | Logs, and reading and writing copies | 350 | about 200 |
 
-No method of ours in these stages has over 16 ns. With one click a request, the kernel has 15 of 24 µs, so 300,000/s need 4.5 cores for the kernel alone, and the generator took 50 µs a request.
+Reusing buffers would gain little, though an attempt allocates over 1,000 bytes: making the arrays of frames, chunks, entries and parsed clicks takes about 35 ns in all. No method of ours in these stages has over 16 ns. With one click a request, the kernel has 15 of 24 µs, so 300,000/s need 4.5 cores for the kernel alone, and the generator took 50 µs a request.
 
 [Timing each stage](../experiments/stage-times.patch) showed that the tail at 80% of the cores is waiting for a core. In the worst five seconds, applying an entry had a p99 of 20 ms for 1 ms of work, and a sync 14 ms. Pauses of the
 collector took 8 to 30 ms. In calm periods an entry waited 2 to 3 ms for its turn, so pipelining would gain little.

@@ -57,17 +57,16 @@ class ClickLeaderTest {
     }
 
     @Test
-    void aSteadyTrickleTakesFewerEntriesThanOneClientThatWaitsForEachAnswer() {
-        for (int ms = 0; ms < 1000; ms += 4) {
-            shard.send(oneClick);
-            shard.loop().run(4);
+    void theMessagesOfOneBeatShareAnEntry() {
+        int beats = 100;
+        for (int beat = 0; beat < beats; beat++) {
+            for (int gapMs : new int[] {0, 1, 4}) {
+                shard.send(oneClick);
+                shard.loop().run(gapMs);
+            }
         }
-        int trickleEntries = shard.log.size();
-        while (shard.loop().elapsedMs() < 2000) {
-            shard.call(oneClick);
-        }
-        assertThat(trickleEntries).isBetween(35, 45);
-        assertThat(shard.log.size() - trickleEntries).isGreaterThan(90);
+        // It learns from the first two how many to expect.
+        assertThat(shard.log).hasSize(beats + 2 * 2);
     }
 
     @Test
@@ -155,6 +154,7 @@ class ClickLeaderTest {
     void losingTheLeadRefusesWhatWasQueuedAsCertainlyNotStored() {
         shard.proposalResult = new CompletableFuture<>();
         CompletableFuture<Stored> inFlight = shard.send(oneClick);
+        shard.loop().run(0);
         CompletableFuture<Stored> queued = shard.send(oneClick);
         shard.lead(false);
         shard.proposalResult.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "another node leads"));

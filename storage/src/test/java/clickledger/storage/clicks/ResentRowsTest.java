@@ -23,6 +23,8 @@ class ResentRowsTest {
 
     @Test
     void aRescuedDuplicateIsNoSecondClick() {
+        // The winner's ledgers begin empty, so the shared log must not call any batch delivered.
+        loser.ledgers.forEach(ledger -> ledger.away = true);
         loser.store(click(START_MS));
         loser.advanceTo(START_MS + 23 * HOUR_MS);
         fork();
