@@ -22,6 +22,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,7 +107,10 @@ final class CheckedIndex implements AutoCloseable {
                 parts.stream().flatMap(part -> part.attempts().stream()).toList();
         assertEquals(nextPosition(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
-        byte[] packed = AttemptRows.pack(attempts);
+        // As in an entry, each part keeps its own blocks.
+        ByteArrayOutputStream joined = new ByteArrayOutputStream();
+        parts.forEach(part -> joined.writeBytes(AttemptRows.pack(part.attempts())));
+        byte[] packed = joined.toByteArray();
         attempts.forEach(attempt -> decisions.add(apply(attempt, expectedClick(attempt.clickId()))));
 
         IdIndex.Lookup lookup = index.lookUp(
