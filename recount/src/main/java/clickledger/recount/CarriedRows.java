@@ -28,6 +28,10 @@ public final class CarriedRows {
         parts.add(pass, Long.MAX_VALUE);
     }
 
+    boolean isEmpty() {
+        return parts.isWhole() && parts.files().isEmpty();
+    }
+
     /** Empty if there are no rows. */
     Optional<File> write(Database database) {
         if (!parts.isWhole()) {

@@ -60,19 +60,6 @@ final class DayIndexes {
         return Files.exists(path) || make(day, path) ? Optional.of(path) : Optional.empty();
     }
 
-    /** Makes the indexes of a range of days, both ends included, and deletes those that have gone out of reach by then. */
-    void moveOn(long firstDay, long lastDay) {
-        deleteOutOfReach(lastDay);
-        for (long number = firstDay; number <= lastDay; number++) {
-            for (Kind kind : Kind.values()) {
-                ArchiveDay day = ArchiveDay.of(archive, kind, number);
-                if (!day.segments().isEmpty()) {
-                    var _ = of(day);
-                }
-            }
-        }
-    }
-
     private boolean make(ArchiveDay day, Path path) {
         if (scratch.freeBytes() - limits.reserveBytes() < 2 * MAX_BYTES_PER_KEY * day.slots()) {
             return false;
@@ -119,7 +106,7 @@ final class DayIndexes {
         }
     }
 
-    private void deleteOutOfReach(long today) {
+    static void deleteOutOfReach(Path folder, long today) {
         if (!Files.isDirectory(folder)) {
             return;
         }

@@ -199,6 +199,10 @@ public final class PeriodRecount implements AutoCloseable {
     /** Writes the old rows that it has looked up, for {@link OldRows.Carried}. Call it at the end. */
     public List<CarriedRows.File> writeCarriedRows() {
         requireSound();
+        if (carried.stream().allMatch(CarriedRows::isEmpty)) {
+            // Opening a database would be most of an empty day's seal.
+            return List.of();
+        }
         try (Database database = open(throughMs, throughMs, room())) {
             return carried.stream()
                     .flatMap(rows -> rows.write(database).stream())
@@ -214,8 +218,19 @@ public final class PeriodRecount implements AutoCloseable {
         long firstDay = Math.floorDiv(borders.wholeFromMs() - 1, DAY_MS) + 1;
         long lastDay = Math.floorDiv(borders.wholeFromMs() - 1 + borders.endMs() - borders.startMs(), DAY_MS);
         if (oldRows instanceof OldRows.Indexed(Path folder) && throughMs >= (lastDay + 1) * DAY_MS) {
+            DayIndexes.deleteOutOfReach(folder, lastDay);
+            List<ArchiveDay> days = LongStream.rangeClosed(firstDay, lastDay).boxed()
+                    .flatMap(number -> Stream.of(Kind.values()).map(kind -> ArchiveDay.of(archive, kind, number)))
+                    .filter(day -> !day.segments().isEmpty())
+                    .toList();
+            if (days.isEmpty()) {
+                return;
+            }
             try (Database database = open(throughMs, throughMs, room())) {
-                new DayIndexes(folder, database, archive, scratch, limits).moveOn(firstDay, lastDay);
+                DayIndexes indexes = new DayIndexes(folder, database, archive, scratch, limits);
+                for (ArchiveDay day : days) {
+                    var _ = indexes.of(day);
+                }
             }
         }
     }
