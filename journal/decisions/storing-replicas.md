@@ -40,7 +40,8 @@ A majority was chosen. Fingerprints on all cost most of what a third computing r
 
 ## What failed
 
-At first a warming replica counted as serving for a whole minute. `BelievedLeaderTest` showed that one which applies nothing then kept clicks from readers that long. It now gives up after 5 s, like any follower.
+At first a warming replica counted as serving for a whole minute. `BelievedLeaderTest` showed that one which applies nothing then kept clicks from readers that long. Giving up after 5 s passed only by luck, since that wait came after the first follower's 5 s.
+Now a follower that stands still calls for relief after 1.5 s, and the warming one gives up after 4 s.
 
 All leaders first waited the same 30 s before they evened out their followers, and five nodes were left with 4, 2, 3, 3 and 3 ledger shards. Shards now take turns.
 

@@ -219,7 +219,8 @@ public final class PeriodRecount implements AutoCloseable {
         long lastDay = Math.floorDiv(borders.wholeFromMs() - 1 + borders.endMs() - borders.startMs(), DAY_MS);
         if (oldRows instanceof OldRows.Indexed(Path folder) && throughMs >= (lastDay + 1) * DAY_MS) {
             DayIndexes.deleteOutOfReach(folder, lastDay);
-            List<ArchiveDay> days = LongStream.rangeClosed(firstDay, lastDay).boxed()
+            List<ArchiveDay> days = LongStream.rangeClosed(firstDay, lastDay)
+                    .boxed()
                     .flatMap(number -> Stream.of(Kind.values()).map(kind -> ArchiveDay.of(archive, kind, number)))
                     .filter(day -> !day.segments().isEmpty())
                     .toList();

@@ -18,9 +18,7 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +36,6 @@ class AbsentFilesTest {
 
     private static final List<String> OLD = days(30);
 
-    private final Map<Integer, FileStore> stores = new HashMap<>();
     private Scheduler scheduler;
     private World world;
     private Inspector inspector;
@@ -505,7 +502,7 @@ class AbsentFilesTest {
 
     private void assertTheSimulationObjectsToDeleting(int file) {
         assertThatThrownBy(() -> {
-                    stores.get(third.id()).delete("numbers-" + file + FileStore.ARCHIVE_SUFFIX);
+                    replica(third).deleteFile("numbers-" + file + FileStore.ARCHIVE_SUFFIX);
                     scheduler.runFor(0);
                 })
                 .hasMessageStartingWith("CHECKPOINT_IS_WHOLE");
@@ -550,7 +547,6 @@ class AbsentFilesTest {
     private void writeTheDaysOnSoundDisks(int nodes) {
         scheduler = new Scheduler(1);
         world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
-            stores.put(context.node(), context.files());
             NumberList list = new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX);
             if (readsAtOpening && checkpoint != null) {
                 list.load(checkpoint.files());

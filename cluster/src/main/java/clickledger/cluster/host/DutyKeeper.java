@@ -39,7 +39,10 @@ final class DutyKeeper {
     private static final long GRACE_MS = 60_000;
 
     /** The leader's results wait for a replica that warms, so one that applies nothing for so long must say that it doesn't serve. */
-    private static final long STANDSTILL_MS = 5000;
+    private static final long STANDSTILL_MS = 4000;
+
+    /** A follower that applies nothing for so long has another warm, well before it stops serving. */
+    private static final long RELIEF_MS = 1500;
 
     private static final long ASK_AGAIN_MS = 500;
     private static final long SUCCESSOR_POLL_MS = 5;
@@ -142,6 +145,9 @@ final class DutyKeeper {
         List<Integer> voters = member.status().voterNodes();
         Map<Integer, ReplicaReport> reports = reports();
         takeTurn(member, voters, reports);
+        if (duty == Duty.COMPUTING && replay.stalledMs() == RELIEF_MS) {
+            Compute.askAllThatStore(services.shards(), shard);
+        }
         if (member.leadership().isElected()) {
             elected();
             askFollowers(member.leadership(), voters, reports);

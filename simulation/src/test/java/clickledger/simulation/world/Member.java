@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.ReplicaReport;
@@ -25,6 +26,15 @@ public record Member(Node node, ShardId shard) {
 
     public boolean serving() {
         return report().filter(ReplicaReport::serving).isPresent();
+    }
+
+    /** As a bug in the host would. A replica's own deletions are put off while a checkpoint names the file. */
+    public void deleteFile(String name) {
+        node.program()
+                .orElseThrow()
+                .data()
+                .openStore(ShardFolder.filesOf(shard))
+                .delete(name);
     }
 
     public Duty duty() {
