@@ -41,3 +41,8 @@ A folder's backup reads 16 times what it copied. At the peak that would be 180 M
 
 Writing the file `clock` during `restore` was the first idea. But a node that is started without its restore would run on the wall clock, and the others would follow it.
 So the snapshot's time is in the cluster's definition, and any node with no saved time starts from it.
+
+## A leak that the test found
+
+A backup noted its files and paused. Others used up that note, and then it stored one of the files, which nothing named any more. Our first guess was that the test was too strict.
+A backup that finds itself overtaken now notes what it stored again. If it crashes before that, those few files stay.

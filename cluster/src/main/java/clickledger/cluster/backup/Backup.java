@@ -78,6 +78,20 @@ public final class Backup {
                 throw folder.overtaken();
             }
             throw refusal;
+        } finally {
+            noteFilesIfOvertaken(afterNumber);
+        }
+    }
+
+    private void noteFilesIfOvertaken(long afterNumber) {
+        try {
+            if (folder.store().isBucket() && !shards.isEmpty() && folder.newestNumber() > afterNumber + 1) {
+                for (ShardBackup shard : shards.values()) {
+                    shard.noteAgain();
+                }
+            }
+        } catch (IOException e) {
+            progress.accept("some unneeded files may stay, since " + e.getMessage());
         }
     }
 

@@ -38,6 +38,9 @@ final class ShardBackup {
     /** Files of checkpoints that are in the folder, with all that they name. */
     private final Set<FileRef> whole = new HashSet<>();
 
+    /** The files that it may have stored, but for those that are needed for ever. */
+    private final Set<FileRef> added = new LinkedHashSet<>();
+
     private final Set<NamedFile> lacking = new LinkedHashSet<>();
 
     /** The nodes that turned out to have no sound copy of the file that was last asked for. */
@@ -152,6 +155,13 @@ final class ShardBackup {
                 .toList();
     }
 
+    /** Backups that have overtaken this one may have used up its notes before it stored their files. */
+    void noteAgain() throws IOException {
+        if (!added.isEmpty()) {
+            files.mayBecomeUnneeded(List.copyOf(added));
+        }
+    }
+
     long copiedFiles() {
         return copiedFiles;
     }
@@ -210,6 +220,9 @@ final class ShardBackup {
         without.clear();
         for (int node : nodes()) {
             try {
+                if (!file.name().endsWith(FileStore.ARCHIVE_SUFFIX)) {
+                    added.add(file);
+                }
                 files.add(file, out -> download(node, file, out));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
