@@ -72,6 +72,9 @@ None of these changes a rule that the model has.
 - **Faults at random seldom meet a hand-over.** 60 schedules finished 15 amid their faults. Most now start their faults at the first fence, and strike at each step.
 - **A planted bug healed itself.** After "open on one copy", the wiped node replayed the parent's short log, and so wrote the lost file again. The script now keeps that node away.
 
+After those fixes, 600 new schedules of `GrowthTest`, with 547 fences amid their faults, and 75 restores of growing clusters kept every invariant. Real nodes were also taken 270 days past a hand-over.
+The children deleted the old days, and the exports and lists of findings still came out right. That takes minutes, so only the simulation repeats it.
+
 ## The pause
 
 One run, before inherited files were linked. Three primed nodes shared six cores of a 32-core virtual machine, whose other cores and disk were busy. Under 250,000 attempts/s of the default traffic they grew from three click shards to six in 22 s.
