@@ -25,6 +25,31 @@ with a load of 90 to 150, so the figures are high. The estimate had been 10 s fo
 
 A majority was chosen. Fingerprints on all cost most of what a third computing replica does, and still leave a gap. A replica that keeps only fingerprints was measured in that harness, and not built into a node.
 
+## Measurements
+
+All are from `bench` on six server cores of a machine with a load of 50 to 150, so only large differences count. Every run that ended was exact.
+[`two-of-five.patch`](../experiments/two-of-five.patch) sets how many compute, with `--jvm=-Dx.computing=N`.
+
+| computing | ns an attempt at 600,000/s, without the compiler | with it, in a further run |
+|---|---|---|
+| 3 of 3 | 4,668, 5,917 | 5,340 |
+| **2 of 3** | 3,947, 4,913 | 4,180 |
+| **3 of 5** | 7,054; a second run fell behind, and was cut off | 7,520 |
+| 2 of 5 | 7,498 | |
+
+So one storing replica of three saves 15 to 17%. **Five replicas took 1.8 times the CPU of three, against a target of 1.5.** Five nodes saturated the six cores, and two of five came out no cheaper than three.
+They also had five shards of each kind, and so 3.3 times the pairs of leader and follower: the threads for peers and disks took 2,960 ns against 1,480. That comparison needs a quiet machine.
+
+| longest gap when a node is killed at 250,000/s | ms |
+|---|---|
+| 2 of 3 | 324, 208 |
+| 3 of 3 | 240, 209 |
+
+One run at 900,000/s, with 22 million ids a shard at the kill, had a longest gap of 677 ms. It was overloaded when the node returned, and the gap was not traced. Its click replicas warmed in 0.5 to 1 s, and its ledger replicas in 0.1 to 0.3 s.
+No run had 300 million ids. `StoringReplicaTest` shows that the failover takes under 0.45 s even if the storing replica wins the election and never gets warm.
+
+The mirror copied 125 MB for 22.5 million attempts, or 5.5 bytes each, with a segment of each shard still open. Locators alone take 6 bytes a row, so a longer pause could save little in short-lived runs.
+
 ## Other choices
 
 | choice | instead of | why |

@@ -33,8 +33,8 @@ final class DigestTable {
     /** {@code outvoted} says whether the opponents are a quorum, and agree. */
     record Dispute(StateDigest digest, List<Integer> opponents, long sinceMs, boolean outvoted) {}
 
-    /** A vote stands while its replica replays and knows nothing of the digest. */
-    private record Tally(long madeMs, Map<Integer, Long> votes, Set<Integer> abstainers) {
+    /** A vote stands while its replica replays and knows nothing of the digest. {@code forgotMs} says since when that is so. */
+    private record Tally(long madeMs, Map<Integer, Long> votes, Set<Integer> abstainers, Map<Integer, Long> forgotMs) {
         boolean hasHeard(int node) {
             return votes.containsKey(node) || abstainers.contains(node);
         }
@@ -85,7 +85,8 @@ final class DigestTable {
         withdrawn.remove(digest);
         if (!digest.equals(earlier)) {
             close(earlier);
-            Tally tally = new Tally(nowMs, new TreeMap<>(Map.of(self, digest.value())), new HashSet<>());
+            Tally tally =
+                    new Tally(nowMs, new TreeMap<>(Map.of(self, digest.value())), new HashSet<>(), new TreeMap<>());
             unconfirmed.put(digest, tally);
             judge(digest, tally, quorum, nowMs);
         }
@@ -105,8 +106,12 @@ final class DigestTable {
                 continue;
             }
             Long value = answer.byName().get(digest.name());
+            if (value == null && tally.votes().containsKey(node)) {
+                tally.forgotMs().putIfAbsent(node, nowMs);
+            }
             if (value != null) {
                 tally.votes().put(node, value);
+                tally.forgotMs().remove(node);
                 judge(digest, tally, quorum, nowMs);
             } else if (hasPassed(answer.passedIndex(), digest, nowMs - tally.madeMs())) {
                 tally.abstainers().add(node);
@@ -161,6 +166,14 @@ final class DigestTable {
 
     boolean isConfirmed(StateDigest digest) {
         return digest.equals(named(digest.name())) && !unconfirmed.containsKey(digest);
+    }
+
+    /** Whether all its opponents have known nothing of the digest since then, as after the copy of a later checkpoint. */
+    boolean isForgottenSince(Dispute dispute, long sinceMs) {
+        Tally tally = unconfirmed.get(dispute.digest());
+        return tally != null
+                && dispute.opponents().stream()
+                        .allMatch(node -> tally.forgotMs().getOrDefault(node, Long.MAX_VALUE) <= sinceMs);
     }
 
     Collection<Dispute> disputes() {

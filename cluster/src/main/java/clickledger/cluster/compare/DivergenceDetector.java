@@ -262,6 +262,10 @@ public final class DivergenceDetector {
             return waitedMs >= INTERVAL_MS;
         }
         boolean othersServe = shards.servingNodes(replica.shard()).containsAll(dispute.opponents());
+        if (othersServe && table.isForgottenSince(dispute, loop.elapsedMs() - INTERVAL_MS)) {
+            // The other side won't make it again, so waiting for that would only hold the results up.
+            return true;
+        }
         return waitedMs >= (othersServe ? 3 * INTERVAL_MS : LONGEST_DISPUTE_MS) || replica.checkpointIsOverdue();
     }
 

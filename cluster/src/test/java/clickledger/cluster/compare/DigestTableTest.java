@@ -58,6 +58,23 @@ class DigestTableTest {
     }
 
     @Test
+    void aDisputeIsForgottenUntilItsOpponentMakesTheDigestAgain() {
+        DigestTable opponent = new DigestTable(1, 0);
+        own.add(output(1, 7), THREE, 0);
+        opponent.add(output(1, 8), THREE, 0);
+        ask(own, 1, opponent, THREE, 0);
+        DigestTable.Dispute dispute = own.disputes().iterator().next();
+
+        ask(own, 1, new DigestTable(1, 1), THREE, 100);
+        ask(own, 1, new DigestTable(1, 1), THREE, 200);
+        assertThat(own.isForgottenSince(dispute, 99)).isFalse();
+        assertThat(own.isForgottenSince(dispute, 100)).isTrue();
+
+        ask(own, 1, opponent, THREE, 300);
+        assertThat(own.isForgottenSince(dispute, 300)).isFalse();
+    }
+
+    @Test
     void aSecondOutputOfAVerifiedEntryWaitsToo() {
         DigestTable other = new DigestTable(1, 0);
         own.add(output(1, 7), THREE, 0);
