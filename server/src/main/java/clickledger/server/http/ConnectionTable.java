@@ -69,6 +69,11 @@ final class ConnectionTable {
         return open;
     }
 
+    /** Whether that many more could be admitted before any has closed. */
+    synchronized boolean hasRoomFor(int more) {
+        return open + more <= limit + MAX_CLOSING;
+    }
+
     /** Null if the connection must be closed at once. Otherwise call {@link #closed} in the end. */
     synchronized @Nullable Seat admit(Channel channel) {
         if (open >= limit + MAX_CLOSING) {

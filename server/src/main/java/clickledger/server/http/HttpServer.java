@@ -90,6 +90,11 @@ public final class HttpServer implements AutoCloseable {
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
                         admit(context, (Channel) accepted);
                     }
+
+                    @Override
+                    public void channelReadComplete(ChannelHandlerContext context) {
+                        regulateAccepts(context.channel());
+                    }
                 })
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -147,6 +152,15 @@ public final class HttpServer implements AutoCloseable {
         }
         channel.attr(SEAT).set(seat);
         listening.fireChannelRead(channel);
+    }
+
+    /** New connections wait in the backlog while those that made room for the last ones are still closing. */
+    private void regulateAccepts(Channel listening) {
+        boolean room = table.hasRoomFor(listening.metadata().defaultMaxMessagesPerRead());
+        listening.config().setAutoRead(room);
+        if (!room && listening.isOpen()) {
+            var _ = listening.eventLoop().schedule(() -> regulateAccepts(listening), 1, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void accept(Channel channel) {

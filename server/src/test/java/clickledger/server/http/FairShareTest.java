@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.explain.Search;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
@@ -178,6 +179,28 @@ class FairShareTest {
         await().until(() -> server.heldBytes() > 3_000_000);
 
         assertThat(connect().send(post("other", 300_000)).read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void newConnectionsWaitWhileOldOnesAreSlowToClose() throws Exception {
+        connect().send(get("one", "/slow"));
+        CompletableFuture<Done> held = new CompletableFuture<>();
+        CompletableFuture<Done> release = new CompletableFuture<>();
+        slowCalls.take().loop().execute(() -> {
+            held.complete(Done.DONE);
+            release.join();
+        });
+        try {
+            held.join();
+            for (int i = 0; i < 3 * CONNECTIONS; i++) {
+                connect();
+            }
+        } finally {
+            release.complete(Done.DONE);
+        }
+
+        assertThat(connections.getLast().send(get("two", "/page")).read().status())
+                .isEqualTo(200);
     }
 
     @Test
