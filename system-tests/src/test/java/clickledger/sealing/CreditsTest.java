@@ -280,6 +280,36 @@ class CreditsTest {
     }
 
     @Test
+    void aRowWhoseTypeContradictsItsSignIsBadButAnExportCanBeSentAgain() throws IOException {
+        String file = Files.writeString(folder.resolve("typed.csv"), """
+                credit_id,advertiser_id,amount_micros,Type
+                t-1,42,1000000,Charge
+                t-2,42,-2000000,credit
+                t-3,42,-4000000,charge
+                t-4,42,8000000,credit
+                """).toString();
+
+        Command typed = run("credits", "send", file, "--kind", "pricing", "--reason", "why");
+
+        assertThat(typed.out()).contains("2 new, 0 duplicate, 2 bad", "would credit 8.000000 and charge 4.000000");
+        assertThat(typed.err()).contains("typed.csv:2: type is Charge", "typed.csv:3: type is credit");
+        Path export = Files.writeString(folder.resolve("export.csv"), admin.get("/v1/periods/2027-01-06/credits.csv").text());
+        assertThat(run("credits", "send", export.toString()).out()).contains("0 new, 5 duplicate");
+    }
+
+    @Test
+    void aPreviewKnowsThatOneVerdictIdVoidsOneClickOfAReusedId() throws IOException {
+        cluster.store("/v1/clicks", List.of(click("c", 51, 1, cluster.now(), 300_000)));
+        String file = Files.writeString(
+                        folder.resolve("reused.csv"),
+                        "click_id,verdict_id,event_time\nc,v," + cluster.now() + "\nc,v,2027-01-06T06:15:00Z\n")
+                .toString();
+
+        assertThat(run("void", file, "--preview").out()).contains("would void 1 clicks, cost 0.300000", "1 are bad");
+        assertThat(run("void", file).out()).contains("1 accepted, 0 duplicate, 1 bad");
+    }
+
+    @Test
     void theExportsVerifyAndThoseFromBeforeKeepTheirFormat() {
         assertThat(Command.clickledger("verify", folder.resolve("audit"))
                         .succeeded()

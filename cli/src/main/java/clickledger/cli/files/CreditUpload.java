@@ -80,7 +80,7 @@ public final class CreditUpload {
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("kind", "reason", "public_reason", "ad_id", "service_period", "currency");
+            return List.of("kind", "reason", "public_reason", "ad_id", "service_period", "currency", "type", "direction", "received_at");
         }
 
         @Override
@@ -94,7 +94,7 @@ public final class CreditUpload {
             return new Credit(
                     row.newId("credit_id"),
                     row.wholeNumber("advertiser_id"),
-                    row.signedNumber("amount_micros"),
+                    amountOf(row),
                     kindOf(orDefault(row, "kind", defaults.kind())),
                     orDefault(row, "reason", defaults.reason()),
                     publicReason == null ? defaults.publicReason() : publicReason,
@@ -202,6 +202,22 @@ public final class CreditUpload {
         if (!apply) {
             output.line("nothing was changed; add --apply to enter them");
         }
+    }
+
+    /** Only the sign tells a charge from a credit, so no column may say otherwise. An export calls every entry a credit. */
+    private static long amountOf(InputRow row) {
+        long amountMicros = row.signedNumber("amount_micros");
+        for (String field : List.of("type", "direction")) {
+            String word = Objects.requireNonNullElse(row.optionalText(field), "");
+            boolean contradicts = amountMicros > 0
+                    ? word.equalsIgnoreCase("charge") || word.equalsIgnoreCase("debit")
+                    : word.equalsIgnoreCase("credit") && !row.cells().containsKey("received_at");
+            if (contradicts) {
+                throw new BadRow(field + " is " + word + ", but amount_micros is " + amountMicros
+                        + "; it must be positive for a credit, and negative for a charge");
+            }
+        }
+        return amountMicros;
     }
 
     private static String orDefault(InputRow row, String field, @Nullable String byDefault) {

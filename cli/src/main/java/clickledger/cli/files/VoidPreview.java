@@ -28,7 +28,7 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
     private static final Outcome VOIDS = new Outcome(Outcome.Status.ACCEPTED, null, null);
     private static final Outcome NO_EFFECT = new Outcome(Outcome.Status.DUPLICATE, null, null);
 
-    /** {@code click} is set before the row's outcome, if the row would void it. */
+    /** {@code click} is set before the row's outcome, if the row names one. */
     record Item(@JsonUnwrapped VerdictRow row, @JsonIgnore AtomicReference<@Nullable NamedClick> click) {}
 
     record Total(long clicks, BigInteger costMicros) {
@@ -50,6 +50,7 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
     private final VerdictUpload sending;
     private final Executor threads;
     private final Set<String> voided = new HashSet<>();
+    private final Set<List<String>> keys = new HashSet<>();
     private final SortedMap<String, Total> periods = new TreeMap<>();
     private Instant now = Instant.EPOCH;
 
@@ -100,10 +101,20 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
         if (click == null) {
             return outcome;
         }
-        if (!voided.add(
-                click.eventTime().toEpochMilli() + " " + item.row().verdict().clickId())) {
+        Verdict verdict = item.row().verdict();
+        String name = click.eventTime().toEpochMilli() + " " + verdict.clickId();
+        boolean hasNewKey = keys.add(List.of(verdict.verdictId(), verdict.clickId()));
+        if (voided.contains(name) || click.isVoid()) {
             return NO_EFFECT;
         }
+        if (!hasNewKey || click.verdictIds().contains(verdict.verdictId())) {
+            return new Outcome(
+                    Outcome.Status.REJECTED,
+                    "conflict",
+                    "verdict " + verdict.verdictId()
+                            + " has been used for this click id; to void the click, give a new --verdict-id or verdict_id");
+        }
+        voided.add(name);
         periods.merge(click.billingPeriod(), new Total(1, BigInteger.valueOf(click.costMicros())), Total::plus);
         return outcome;
     }
@@ -137,16 +148,6 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
         NamedClick click = NamedClick.find(client, verdict);
         if (click == null || !isInReach(verdict, click)) {
             return new Outcome(Outcome.Status.PENDING, "unmatched", "it names no click that a void can reach now");
-        }
-        if (click.isVoid()) {
-            return NO_EFFECT;
-        }
-        if (click.verdictIds().contains(verdict.verdictId())) {
-            return new Outcome(
-                    Outcome.Status.REJECTED,
-                    "conflict",
-                    "verdict " + verdict.verdictId()
-                            + " has been used for this click id; to void the click, give a new --verdict-id or verdict_id");
         }
         item.click().set(click);
         return VOIDS;

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.credits.Credit;
@@ -23,6 +24,9 @@ final class CreditReader extends ItemReader<CreditPart> {
     private static final int SERVICE_PERIOD = 7;
     private static final int MAX_WORD_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
+
+    /** Without such a field, what was meant as a charge would be a credit. */
+    private static final Pattern DIRECTION = Pattern.compile("(?i)((entry|transaction)_?)?type|direction|sign|(is_?)?debit");
 
     private final String currency;
     private final Text creditId = new Text();
@@ -78,7 +82,7 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     @Override
     void addUnknown(String name) {
-        if (stray == null && StrayField.of(name) != StrayField.NOTE) {
+        if (stray == null && (StrayField.of(name) != StrayField.NOTE || DIRECTION.matcher(name).matches())) {
             stray = name;
         }
     }
@@ -90,7 +94,7 @@ final class CreditReader extends ItemReader<CreditPart> {
                 ? null
                 : "a credit has no field " + Values.quote(stray)
                         + ", and would take effect without it; it has credit_id,"
-                        + " advertiser_id, amount_micros, kind, reason, public_reason, ad_id, service_period and currency";
+                        + " advertiser_id, amount_micros (negative for a charge), kind, reason, public_reason, ad_id, service_period and currency";
     }
 
     @Override

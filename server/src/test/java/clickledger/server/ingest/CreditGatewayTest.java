@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.credits.CreditRequests;
@@ -46,6 +47,16 @@ class CreditGatewayTest {
         assertThat(answer.status()).isEqualTo(status);
         assertThat(answer.json().get("accepted").intValue()).isZero();
         assertThat(answer.json().get("results").findValuesAsString("code")).containsExactly("invalid", code);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"type", "direction", "entryType", "is_debit"})
+    void aFieldThatMayMeanAChargeIsNotIgnored(String field) {
+        TestClient.Answer answer = cluster.client().post("/v1/credits", CREDIT.replace("-5", "5, \"" + field + "\": \"charge\""));
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.json().at("/results/0/detail").asString()).contains(field, "negative for a charge");
+        assertThat(cluster.asked(CreditRequests.Store.class)).isEmpty();
     }
 
     @Test
