@@ -27,7 +27,7 @@ if a second backup prunes at that very moment. The next backup copies the file a
 
 ## Who knows the last snapshot's age
 
-The sketch logged it in the control shard. Each node now reads it from the bucket every 20 s. That needs no stored state, and it also shows a node whose credentials are wrong before that node leads.
+The sketch logged it in the control shard. Each node now reads it from the bucket every 20 s. That needs no stored state. The node also tries a conditional write, so keys that are wrong or may only read show before it leads.
 
 ## The interval
 
@@ -41,6 +41,23 @@ A folder's backup reads 16 times what it copied. At the peak that would be 180 M
 
 Writing the file `clock` during `restore` was the first idea. But a node that is started without its restore would run on the wall clock, and the others would follow it.
 So the snapshot's time is in the cluster's definition, and any node with no saved time starts from it.
+
+That was not enough. The manual lets the senders' tokens in before it turns to the gap, and live clicks then pull the time forward. After 40 h the gap's clicks were `too_old`,
+although the old cluster had confirmed them. `status`, the alert and `clock` all advised a confirmation, with the same result.
+
+| option | verdict |
+|---|---|
+| A warning in the manual | It had one, after the step that did the harm |
+| No leap until the gap is accepted | A restore of 20 minutes would refuse live clicks until every sender has replayed |
+| **The same, only if the snapshot is over 12 h old** | Chosen. That leaves 6 h for late clicks and 6 h for the replay. Accepting the gap is the way out, so there is no new option |
+
+Each node asks the control shard after its start. A flag in the heartbeats would have needed a format, and a place on disk.
+
+## Which snapshots stay
+
+Five snapshots at 90 s span six minutes. So a rehearsal beside the running cluster lost its snapshot midway, and reported the pruned files as damage. A restore can't pin
+anything, since its keys may only read. So a bucket also keeps the last snapshot of each of three days, which covers a restore of 40 h. Archive files are shared, so by estimate
+that costs three more copies of the id index and of the ledger's recent runs.
 
 ## A leak that the test found
 

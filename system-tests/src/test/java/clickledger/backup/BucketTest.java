@@ -4,19 +4,28 @@ import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.blob.S3BlobStore;
 import clickledger.cluster.config.BucketUrl;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.replica.ShardId;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import clickledger.support.Ports;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +33,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -31,6 +41,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.profiles.internal.ProfileFileReader;
 import tools.jackson.databind.JsonNode;
 
 /** Backups in a real S3 server. */
@@ -64,6 +76,23 @@ class BucketTest {
                         .filter(request -> !request.confirmed.isBefore(Instant.parse(through)))
                         .toList();
                 assertThat(backlog).isNotEmpty().hasSizeLessThan(sent.size());
+                Map<String, Object> live = new HashMap<>(sent.getFirst().clicks.getFirst());
+                live.putAll(Map.of(
+                        "click_id",
+                        "live",
+                        "event_time",
+                        Instant.now().plus(OUTAGE).toString()));
+                eventually()
+                        .untilAsserted(() -> assertThat(new String(
+                                        client.request("POST", "/v1/clicks", live)
+                                                .body(),
+                                        UTF_8))
+                                .contains("cluster time"));
+                assertThat(Instant.parse(client.get("/v1/clock").required("now").asString()))
+                        .isBefore(Instant.now().plusSeconds(60));
+                assertThat(clickledger("clock --confirm", Instant.now().plus(OUTAGE), "--dir", restored)
+                                .err())
+                        .contains("accept the gap");
                 backlog.forEach(request -> store(client, request.clicks));
                 clickledger("gap --accept", through, "--dir", restored).succeeded();
                 clickledger("clock --confirm", Instant.now().plus(OUTAGE), "--dir", restored)
@@ -142,6 +171,71 @@ class BucketTest {
                             .err())
                     .contains("holds no finished backup");
         }
+    }
+
+    @Test
+    void statusFailsWithNoSnapshotAndNamesEachNodeThatMayOnlyReadButRestartsCanGoOn() throws IOException {
+        HttpServer readOnly = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        readOnly.createContext(
+                "/",
+                HttpHandlers.handleOrElse(
+                        request -> request.getRequestMethod().equals("GET"),
+                        HttpHandlers.of(200, new Headers(), "<ListBucketResult/>"),
+                        HttpHandlers.of(403, new Headers(), "<Error><Message>only reads</Message></Error>")));
+        readOnly.start();
+        Path keys = Files.writeString(
+                folder.resolve("keys"), "\uFEFF[default]\r\naws_access_key_id = a\r\naws_secret_access_key = b\r\n");
+        String url =
+                "s3://bills?endpoint=http://127.0.0.1:" + readOnly.getAddress().getPort() + "&credentials=" + keys;
+        Path directory = folder.resolve("cluster");
+        try (EmbeddedCluster _ = new EmbeddedCluster(
+                directory,
+                new LocalCluster.Shape(3, null, Map.of("shards", "1", "backup.url", url)),
+                Node.Environment.REAL)) {
+            Command.run(directory, "status", "--wait").succeeded();
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(Command.run(directory, "status").out())
+                                    .contains(
+                                            "node 1: cannot use",
+                                            "node 2: cannot use",
+                                            "node 3: cannot use",
+                                            "only reads",
+                                            "no snapshot is known yet"));
+            assertThat(Command.run(directory, "status").exitCode()).isOne();
+        } finally {
+            readOnly.stop(0);
+        }
+    }
+
+    @Test
+    void aRestoreSaysSoIfABackupDeletesItsSnapshot() throws IOException {
+        Path directory = folder.resolve("cluster");
+        Path backups = folder.resolve("backups");
+        try (EmbeddedCluster cluster = new EmbeddedCluster(
+                directory, new LocalCluster.Shape(3, null, Map.of("shards", "1")), Node.Environment.REAL)) {
+            Runnable backUp = () -> {
+                send(cluster.client());
+                clickledger("backup --keep 1 --dir", directory, "--out", backups)
+                        .succeeded();
+            };
+            backUp.run();
+            Restore restore = Restore.of(new BackupFolder(backups), null, Map.of());
+            backUp.run();
+            ShardId shard = ShardId.click(0);
+            Files.deleteIfExists(backups.resolve(restore.folder()
+                    .pathOf(shard, restore.snapshot().of(shard).files().getFirst())));
+
+            assertThatIOException()
+                    .isThrownBy(() -> restore.check(List.of(shard)))
+                    .withMessageContainingAll("has deleted snapshot 000001", "now has 000002");
+        }
+    }
+
+    @Test
+    void theSdkMayNotLogAMalformedLineOfCredentials() {
+        assertThat(LoggerFactory.getLogger(ProfileFileReader.class).isWarnEnabled())
+                .isFalse();
     }
 
     @Test

@@ -293,7 +293,9 @@ class CreditsTest {
 
         assertThat(typed.out()).contains("2 new, 0 duplicate, 2 bad", "would credit 8.000000 and charge 4.000000");
         assertThat(typed.err()).contains("typed.csv:2: type is Charge", "typed.csv:3: type is credit");
-        Path export = Files.writeString(folder.resolve("export.csv"), admin.get("/v1/periods/2027-01-06/credits.csv").text());
+        Path export = Files.writeString(
+                folder.resolve("export.csv"),
+                admin.get("/v1/periods/2027-01-06/credits.csv").text());
         assertThat(run("credits", "send", export.toString()).out()).contains("0 new, 5 duplicate");
     }
 

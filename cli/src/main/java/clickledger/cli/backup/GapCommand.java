@@ -40,7 +40,7 @@ public final class GapCommand implements Callable<Integer> {
     private void describe(JsonNode gap) {
         String through = gap.required("complete_through").stringValue();
         output.line(
-                "Restored from cluster %s. Clicks and verdicts that it confirmed from %s on may be missing.",
+                "Restored from cluster %s. Clicks, verdicts and credits that it confirmed from %s on may be missing.",
                 gap.required("old_cluster_id").stringValue(), through);
         List<String> superseded = gap.required("superseded_periods")
                 .valueStream()

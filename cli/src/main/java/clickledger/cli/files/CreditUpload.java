@@ -80,7 +80,16 @@ public final class CreditUpload {
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("kind", "reason", "public_reason", "ad_id", "service_period", "currency", "type", "direction", "received_at");
+            return List.of(
+                    "kind",
+                    "reason",
+                    "public_reason",
+                    "ad_id",
+                    "service_period",
+                    "currency",
+                    "type",
+                    "direction",
+                    "received_at");
         }
 
         @Override

@@ -39,7 +39,8 @@ public final class StatusCommand implements Callable<Integer> {
             fallbackValue = "5m",
             converter = DurationConverter.class,
             paramLabel = "DURATION",
-            description = "Wait until the cluster is healthy, at most this long (${FALLBACK-VALUE}).")
+            description =
+                    "Wait until the cluster is healthy, its backups aside, at most this long (${FALLBACK-VALUE}).")
     private @Nullable Duration wait;
 
     private @Nullable JsonNode reported;
@@ -50,7 +51,9 @@ public final class StatusCommand implements Callable<Integer> {
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(READ_TIMEOUT).open()) {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
-                Look look = wait == null ? Look.at(client) : Look.at(client).withoutLateSealAmidUpgrade();
+                Look look = wait == null
+                        ? Look.at(client)
+                        : Look.at(client).withoutLateSealAmidUpgrade().withoutBackups();
                 boolean last =
                         wait == null ? !watch : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
                 if (look.health() != null && (watch || last)) {

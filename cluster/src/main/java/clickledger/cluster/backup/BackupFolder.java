@@ -123,9 +123,11 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
 
     /** Wrong bytes give a {@link DamagedFileException}, and a read that fails, which may pass, an {@link IOException}. */
     public Snapshot read(String name) throws IOException {
-        Snapshot stored = read(name + SUFFIX, Snapshot.class)
-                .map(Migration::snapshot)
-                .orElseThrow(() -> new ConfigException(describe() + " has no snapshot " + name));
+        Snapshot stored =
+                read(name + SUFFIX, Snapshot.class).map(Migration::snapshot).orElse(null);
+        if (stored == null) {
+            throw new ConfigException(describe() + " has no snapshot " + name + "; it has " + snapshots());
+        }
         try {
             return stored.askedAtMs() != 0
                     ? stored
@@ -251,7 +253,9 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
                 continue;
             }
             later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs(), snapshot.completeThroughMs()));
-            if (doesWithoutSome(snapshot, lostToAllLater) || Pruning.keeps(later, 0, keep)) {
+            if (doesWithoutSome(snapshot, lostToAllLater)
+                    || Pruning.keeps(later, 0, keep)
+                    || (store.isBucket() && Pruning.endsRecentDay(later, 0))) {
                 for (ShardId shard : snapshot.shardMap().allShards()) {
                     kept.computeIfAbsent(shard, _ -> new HashSet<>())
                             .addAll(snapshot.of(shard).files());

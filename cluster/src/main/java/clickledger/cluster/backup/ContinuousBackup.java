@@ -4,6 +4,7 @@ import clickledger.cluster.config.BucketUrl;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.Transport;
+import clickledger.core.backup.Snapshot;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.Shards;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -137,18 +140,24 @@ public final class ContinuousBackup implements AutoCloseable {
         return result.loss(location).orElse(null);
     }
 
+    /** It opens the bucket as a backup does, so that keys which may only read fail too. */
     private @Nullable String look() throws IOException {
-        try (BackupFolder folder = location.open()) {
-            if (!folder.snapshots().isEmpty() && !folder.newest().equals(seenSnapshot)) {
-                String newest = folder.newest();
-                var snapshot = folder.read(newest);
-                if (!snapshot.spec().clusterId().equals(source.spec().clusterId())) {
-                    return location + " holds the backups of another cluster";
-                }
-                completeThroughMs = snapshot.completeThroughMs();
-                seenSnapshot = newest;
+        return location.write(LOG::warn, this::noteNewest).orElse(null);
+    }
+
+    private Optional<String> noteNewest(BackupFolder folder) throws IOException {
+        List<String> snapshots = folder.snapshots();
+        if (snapshots.isEmpty()) {
+            completeThroughMs = null;
+            seenSnapshot = "";
+        } else if (!snapshots.getLast().equals(seenSnapshot)) {
+            Snapshot snapshot = folder.read(snapshots.getLast());
+            if (!snapshot.spec().clusterId().equals(source.spec().clusterId())) {
+                return Optional.of(location + " holds the backups of another cluster");
             }
+            completeThroughMs = snapshot.completeThroughMs();
+            seenSnapshot = snapshots.getLast();
         }
-        return null;
+        return Optional.empty();
     }
 }

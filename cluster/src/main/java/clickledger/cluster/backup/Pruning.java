@@ -10,6 +10,7 @@ import java.util.List;
  */
 final class Pruning {
     private static final long KEPT_AFTER_A_LEAP_MS = Duration.ofDays(30).toMillis();
+    private static final int KEPT_DAYS = 3;
 
     /**
      * When a snapshot was taken.
@@ -17,6 +18,10 @@ final class Pruning {
      * @param earliestMs by any clock. Nodes that have all lost their saved time leap without counting it
      */
     record Taken(long timeMs, long leaptMs, long earliestMs) {
+        long day() {
+            return Duration.ofMillis(earliestMs).toDays();
+        }
+
         long aheadMs() {
             return timeMs - earliestMs;
         }
@@ -28,6 +33,14 @@ final class Pruning {
     }
 
     private Pruning() {}
+
+    /** Continuous backups keep the newest for only minutes, and a restore beside them may take days. */
+    static boolean endsRecentDay(List<Taken> snapshots, int index) {
+        long day = snapshots.get(index).day();
+        return index + 1 < snapshots.size()
+                && snapshots.get(index + 1).day() > day
+                && snapshots.getLast().day() - day <= KEPT_DAYS;
+    }
 
     /** The snapshots are in order, oldest first. */
     static boolean keeps(List<Taken> snapshots, int index, int newest) {

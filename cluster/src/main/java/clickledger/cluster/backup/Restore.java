@@ -129,6 +129,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         try {
             readThrough(shards);
         } catch (DamagedFileException | UnreadableException e) {
+            requireKept();
             throw new IOException(
                     e.getMessage() + ". The earlier restore may have the only sound copy, so it was not replaced;"
                             + " to go on without that file, restore into an empty folder",
@@ -205,12 +206,12 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         }
     }
 
-    private static boolean copy(BackedUpFiles backedUp, FileRef file, FileStore into, boolean mayLack)
-            throws IOException {
+    private boolean copy(BackedUpFiles backedUp, FileRef file, FileStore into, boolean mayLack) throws IOException {
         try {
             backedUp.restore(file, into);
             return true;
         } catch (DamagedFileException | UnreadableException e) {
+            requireKept();
             if (mayLack) {
                 return false;
             }
@@ -218,6 +219,16 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                     e.getMessage() + ". No cluster could go on without that file; put a sound copy in its"
                             + " place, or choose an older snapshot",
                     e);
+        }
+    }
+
+    /** A file that went with its snapshot is not lost: a newer snapshot has its content. */
+    private void requireKept() throws IOException {
+        List<String> kept = folder.snapshots();
+        if (!kept.contains(name)) {
+            throw new IOException("a backup has deleted snapshot " + name + " during the restore. Stop the old cluster,"
+                    + " or choose a snapshot that stays for longer; " + folder.describe() + " now has "
+                    + String.join(", ", kept));
         }
     }
 

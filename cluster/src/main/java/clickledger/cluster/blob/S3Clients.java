@@ -2,7 +2,6 @@ package clickledger.cluster.blob;
 
 import clickledger.cluster.config.BucketUrl;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,15 +71,18 @@ final class S3Clients {
     }
 
     private static AwsCredentialsProvider fromFile(Path file) throws IOException {
-        try (InputStream content = Files.newInputStream(file)) {
-            ProfileFile profiles = ProfileFile.builder()
-                    .type(ProfileFile.Type.CREDENTIALS)
-                    .content(content)
-                    .build();
-            return ProfileCredentialsProvider.builder()
-                    .profileFile(profiles)
-                    .profileName("default")
-                    .build();
+        String content;
+        try {
+            content = Files.readString(file).replace("\uFEFF", "");
+        } catch (IOException e) {
+            throw new IOException("cannot read the credentials in " + file + ": " + e, e);
         }
+        return ProfileCredentialsProvider.builder()
+                .profileFile(ProfileFile.builder()
+                        .type(ProfileFile.Type.CREDENTIALS)
+                        .content(content)
+                        .build())
+                .profileName("default")
+                .build();
     }
 }

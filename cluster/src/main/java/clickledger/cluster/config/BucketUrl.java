@@ -49,12 +49,16 @@ public record BucketUrl(
         if (endpoint != null && !endpoint.matches("https?://[^/@?#\\s]+/?")) {
             throw new IllegalArgumentException("a bucket's endpoint is a URL such as https://storage.example:9000");
         }
+        String credentials = option(options, "credentials");
+        if (credentials != null && !credentials.equals(ROLE) && !credentials.startsWith("/")) {
+            throw new IllegalArgumentException("credentials is the absolute path of a file with the keys, or role");
+        }
         return new BucketUrl(
                 url.group(1),
                 url.group(2).isEmpty() ? "" : url.group(2).substring(1) + "/",
                 option(options, "region"),
                 endpoint == null ? null : URI.create(endpoint),
-                option(options, "credentials"));
+                credentials);
     }
 
     private static @Nullable String option(Map<String, List<String>> options, String name) {

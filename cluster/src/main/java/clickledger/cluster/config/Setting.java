@@ -59,7 +59,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
 
     public static final Setting<BucketUrl> BACKUP_URL =
-            new Setting<>("backup.url", "", BucketUrl.FORM, BucketUrl::parse);
+            new Setting<>("backup.url", "", BucketUrl.FORM, Setting::bucketUrl);
     public static final Setting<Duration> BACKUP_INTERVAL = new Setting<>(
             "backup.interval",
             "90s",
@@ -121,6 +121,15 @@ public record Setting<T>(String name, String fallback, String expected, Function
             return parser.apply(text.strip());
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
             throw new ConfigException("setting " + name + " is '" + text + "', but must be " + expected);
+        }
+    }
+
+    /** Its refusal doesn't repeat the text, where someone may have put a secret. */
+    private static BucketUrl bucketUrl(String text) {
+        try {
+            return BucketUrl.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException("setting " + BACKUP_URL.name() + " is wrong: " + e.getMessage());
         }
     }
 

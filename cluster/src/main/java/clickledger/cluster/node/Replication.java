@@ -19,6 +19,7 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -52,6 +53,10 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         roster.spread(transport);
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
         router.attach(host);
+        restoredThroughMs(config).ifPresent(throughMs -> {
+            clock.awaitGap(throughMs);
+            new GapWatch(clock, router, machine.loop()).ask();
+        });
         Replication replication = new Replication(peers, router, host);
         Futures.orLog(roster.directory()
                 .shutOut()
@@ -89,15 +94,20 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         return Done.DONE;
     }
 
+    private static Optional<Long> restoredThroughMs(NodeConfig config) {
+        return Optional.ofNullable(config.definition().origin()).map(ClusterDefinition.Origin::throughMs);
+    }
+
     private static NodeClock openClock(
             NodeConfig config, Machine machine, RosterCopy roster, Predicate<List<Integer>> isQuorum)
             throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
         NodeClock.Saved latest = ClockFile.latestOf(file, spare);
-        ClusterDefinition.Origin origin = config.definition().origin();
-        if (latest == null && origin != null && origin.throughMs() != null) {
-            latest = new NodeClock.Saved(origin.throughMs(), 0, 0, 0);
+        if (latest == null) {
+            latest = restoredThroughMs(config)
+                    .map(throughMs -> new NodeClock.Saved(throughMs, 0, 0, 0))
+                    .orElse(null);
         }
         return new NodeClock(
                 new NodeClock.Surroundings(

@@ -41,6 +41,8 @@ public final class NodeClock {
     private static final long DEAD_BAND_MS = 250;
     /** Three rounds of heartbeats, in which a node whose clock has kept running would be heard. */
     private static final long AWAIT_OTHERS_MS = 1500;
+    /** Half of a click's day. The other half is for clicks that were late already, and for the time that their replay takes. */
+    private static final long LEAP_PAST_GAP_MS = ClickRules.MAX_AGE_MS / 2;
 
     private final Surroundings around;
     private final PeerClocks peers = new PeerClocks();
@@ -55,6 +57,7 @@ public final class NodeClock {
     private long confirmations;
     private long leaptMs;
     private @Nullable Saved saved;
+    private @Nullable Long openGapFromMs;
 
     private long majorityWallOffsetMs;
     private long agreeingWalls;
@@ -107,6 +110,15 @@ public final class NodeClock {
             confirmations = saved.confirmations();
             leaptMs = saved.leaptMs();
         }
+    }
+
+    /** For a restored cluster: until {@link #gapAccepted}, it makes no leap that would cost the clicks from then on. */
+    public synchronized void awaitGap(long completeThroughMs) {
+        openGapFromMs = completeThroughMs;
+    }
+
+    public synchronized void gapAccepted() {
+        openGapFromMs = null;
     }
 
     /** For this node's next heartbeat. */
@@ -194,7 +206,7 @@ public final class NodeClock {
         return new ClockStatus(
                 state == State.RUNNING ? Long.valueOf(elapsedMs + offsetMs) : null,
                 elapsedMs + majorityWallOffsetMs,
-                around.local() || window.isOpen(),
+                (around.local() || window.isOpen()) && !isHeldByGap(elapsedMs),
                 leaptMs);
     }
 
@@ -214,6 +226,13 @@ public final class NodeClock {
                     Refusal.Code.CONFLICT,
                     "the machines' clocks say " + Instant.ofEpochMilli(wallMs) + ", which is over 5 min from "
                             + Instant.ofEpochMilli(statedMs) + "; if they are wrong, set them right instead");
+        }
+        // This is worth a retry, since a node hears of the acceptance a moment later.
+        if (isHeldByGap(elapsedMs) && majorityWallOffsetMs - offsetMs > ClickRules.MAX_AHEAD_MS) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "this cluster was restored, and that leap could make the clicks that it lacks too old;"
+                            + " first have them sent again, and accept the gap with clickledger gap");
         }
         leaptMs += Math.max(0, majorityWallOffsetMs - offsetMs);
         offsetMs = majorityWallOffsetMs;
@@ -240,8 +259,12 @@ public final class NodeClock {
         }
     }
 
+    private boolean isHeldByGap(long elapsedMs) {
+        return openGapFromMs != null && elapsedMs + majorityWallOffsetMs - openGapFromMs > LEAP_PAST_GAP_MS;
+    }
+
     private void followPull(long elapsedMs) {
-        if (wallsAgree) {
+        if (wallsAgree && !isHeldByGap(elapsedMs)) {
             long toOffsetMs = pull.step(offsetMs, majorityWallOffsetMs, elapsedMs);
             leaptMs += toOffsetMs - offsetMs;
             offsetMs = toOffsetMs;

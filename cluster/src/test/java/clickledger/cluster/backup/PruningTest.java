@@ -14,21 +14,37 @@ class PruningTest {
     private List<Taken> snapshots = new ArrayList<>();
 
     private boolean counted = true;
+    private boolean inBucket;
 
     private void backUp(long day, long leaptDays) {
         snapshots.add(new Taken(
                 (day + leaptDays) * DAY_MS,
                 counted ? leaptDays * DAY_MS : 0,
                 (counted ? day + leaptDays : day) * DAY_MS));
+        prune();
+    }
+
+    private void prune() {
         List<Taken> all = snapshots;
         snapshots = new ArrayList<>(IntStream.range(0, all.size())
-                .filter(index -> Pruning.keeps(all, index, 2))
+                .filter(index -> Pruning.keeps(all, index, 2) || (inBucket && Pruning.endsRecentDay(all, index)))
                 .mapToObj(all::get)
                 .toList());
     }
 
     private List<Long> keptDays() {
         return snapshots.stream().map(taken -> taken.runMs() / DAY_MS).toList();
+    }
+
+    @Test
+    void aBucketKeepsTheLastSnapshotOfEachOfThreeDays() {
+        inBucket = true;
+        long hourMs = DAY_MS / 24;
+        for (int hour = 0; hour <= 5 * 24 + 12; hour++) {
+            snapshots.add(new Taken(hour * hourMs, 0, hour * hourMs));
+            prune();
+        }
+        assertThat(snapshots).map(taken -> taken.timeMs() / hourMs).containsExactly(71L, 95L, 119L, 131L, 132L);
     }
 
     @Test

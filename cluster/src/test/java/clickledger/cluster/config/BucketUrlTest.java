@@ -2,6 +2,7 @@ package clickledger.cluster.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.net.URLEncoder;
@@ -40,12 +41,17 @@ class BucketUrlTest {
                 "s3://bills?region=",
                 "s3://bills?region=a&region=b",
                 "s3://bills?secret=hush",
+                "s3://bills?credentials=key:hush",
                 "s3://bills?endpoint=storage.example",
                 "s3://bills?endpoint=https://key:hush@storage.example"
             })
     void aMistakeIsRefusedWithoutShowingASecret(String text) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> BucketUrl.parse(text))
+                .withMessageNotContaining("hush");
+        assertThatExceptionOfType(ConfigException.class)
+                .isThrownBy(() -> Setting.BACKUP_URL.parse(text))
+                .withMessageContaining("backup.url")
                 .withMessageNotContaining("hush");
     }
 

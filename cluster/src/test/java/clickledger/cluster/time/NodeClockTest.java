@@ -53,6 +53,26 @@ class NodeClockTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 11", "false, 40", "true, 11", "true, 40"})
+    void liveClicksDoNotMakeARestoredClustersGapTooOld(boolean local, long outageHours) {
+        clocks = Clocks.running(3, local);
+        long snapshotMs = clocks.trueMs;
+        clocks.outage(outageHours * HOUR);
+        clocks.boxes.forEach(box -> box.clock.awaitGap(snapshotMs));
+        Runnable liveClicks = () -> clocks.box(1)
+                .offer(LongStream.generate(() -> clocks.trueMs).limit(10).toArray());
+
+        clocks.run(30 * MINUTE, liveClicks);
+
+        assertThat(clocks.box(1).offer(snapshotMs - 6 * HOUR, clocks.trueMs))
+                .containsExactly(
+                        Clocks.Answer.ACCEPTED, outageHours < 12 ? Clocks.Answer.ACCEPTED : Clocks.Answer.RETRY);
+        clocks.boxes.forEach(box -> box.clock.gapAccepted());
+        clocks.run(30 * MINUTE, liveClicks);
+        assertOffBy(0);
+    }
+
     @Test
     void aNodeThatHasHeardNobodyStampsNothing() {
         clocks.box(1).stop();

@@ -1,12 +1,12 @@
 package clickledger.server.ingest;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.credits.Credit;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads credits and charges. They all go to the control shard, so they share one key. */
@@ -26,7 +26,8 @@ final class CreditReader extends ItemReader<CreditPart> {
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
     /** Without such a field, what was meant as a charge would be a credit. */
-    private static final Pattern DIRECTION = Pattern.compile("(?i)((entry|transaction)_?)?type|direction|sign|(is_?)?debit");
+    private static final Pattern DIRECTION =
+            Pattern.compile("(?i)((entry|transaction)_?)?type|direction|sign|(is_?)?debit");
 
     private final String currency;
     private final Text creditId = new Text();
@@ -82,7 +83,9 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     @Override
     void addUnknown(String name) {
-        if (stray == null && (StrayField.of(name) != StrayField.NOTE || DIRECTION.matcher(name).matches())) {
+        if (stray == null
+                && (StrayField.of(name) != StrayField.NOTE
+                        || DIRECTION.matcher(name).matches())) {
             stray = name;
         }
     }

@@ -1,6 +1,5 @@
 package clickledger.server.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.credits.CreditRequests;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gateway's side of credits, when the control shard can't take them. */
 class CreditGatewayTest {
@@ -52,7 +52,8 @@ class CreditGatewayTest {
     @ParameterizedTest
     @ValueSource(strings = {"type", "direction", "entryType", "is_debit"})
     void aFieldThatMayMeanAChargeIsNotIgnored(String field) {
-        TestClient.Answer answer = cluster.client().post("/v1/credits", CREDIT.replace("-5", "5, \"" + field + "\": \"charge\""));
+        TestClient.Answer answer =
+                cluster.client().post("/v1/credits", CREDIT.replace("-5", "5, \"" + field + "\": \"charge\""));
 
         assertThat(answer.status()).isEqualTo(422);
         assertThat(answer.json().at("/results/0/detail").asString()).contains(field, "negative for a charge");

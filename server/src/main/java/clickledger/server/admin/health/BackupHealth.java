@@ -47,7 +47,9 @@ record BackupHealth(
                 .orElse(null);
         Long nowMs = survey.progress().nowMs();
         Long ageMs = throughMs == null || nowMs == null ? null : Math.max(0, nowMs - throughMs);
-        if (ageMs != null && ageMs > Math.max(MIN_OVERDUE_MS, OVERDUE_INTERVALS * first.intervalMs())) {
+        if (throughMs == null) {
+            problems.add("no snapshot is known yet");
+        } else if (ageMs != null && ageMs > Math.max(MIN_OVERDUE_MS, OVERDUE_INTERVALS * first.intervalMs())) {
             problems.add("the newest snapshot is " + ageMs / 1000 + " s old");
         }
         return new BackupHealth(
