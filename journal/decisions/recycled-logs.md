@@ -52,7 +52,11 @@ Smaller choices:
   The price is that a reader may meet that sector while it changes. So readers check only its generation and place, which stay, and the record's own checksum.
 - **A sync always ends with a sector that is not full,** even an empty one. Rot or garbage behind the end of the records then costs no vote.
 - **A spare takes a later segment's name at once.** Renaming it when it is needed would put a folder's sync before a write. So there is no `log_inprogress` any more, and a
-  spare is simply a file with no sector of its own number. A start has to read the spares to see that, up to 256 MiB a log.
+  spare is simply a file with no sector of its own number.
+- **No segment is numbered right after a spare.** At first a start read every spare through, up to 256 MiB a log, and one bad block in any of them cost the log its vote.
+  Now it reads one spare, and 4 KiB of each other. Only the first block of the next spare can still cost the vote. Two ways to close that were not built. A closing record in
+  the file before puts one more sync in front of a write. Leaving it to the marks could delete a real last segment, after a power cut and a passing read error, since marks lag by a second.
+- **A disk at its reserve keeps no spares.** At first it did, so the trim that should have ended a refusal of clicks freed nothing for 10 minutes.
 - **A file with a torn first record is deleted, not kept as a spare.** Its sectors have the number that the next writer would use.
 - **Plain files and files with a bad sector are deleted.** A write that tore just before such a sector would look damaged.
 - **No estimate of the rate.** Each trimmed file is kept for 10 minutes. A file is created only when there is no spare, so a log's peak size is what it was, and an idle log's too.

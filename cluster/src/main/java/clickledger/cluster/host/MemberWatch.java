@@ -239,6 +239,9 @@ final class MemberWatch {
 
     /** Only while the replica runs, since Recovery goes by where the log begins. */
     private void trimLog(@Nullable ReplicaInstance instance) {
+        if (services.space().isLow()) {
+            member.disk().deleteSpares();
+        }
         StoredCheckpoint checkpoint = keeper.folder.checkpoint();
         if (instance != null && checkpoint != null) {
             long mostBytes =

@@ -75,8 +75,9 @@ public record LogFolder(Disk disk, String path) {
         SortedMap<Long, LogPayload> commands = new TreeMap<>();
         boolean hasDamage = false;
         long lastTerm = 0;
+        SegmentReader reader = new SegmentReader();
         for (Segment segment : segments(_ -> {})) {
-            Segment.Content content = segment.readAll();
+            Segment.Content content = reader.read(segment);
             SegmentScan scan = content.scan();
             hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
             for (int start : scan.starts()) {

@@ -222,6 +222,13 @@ public final class PhysicalLog implements RaftLog {
     }
 
     @Override
+    public void deleteSpares() {
+        if (closed == null && tidied.isDone()) {
+            Arrays.stream(spares.all()).forEach(spare -> tidy(() -> spares.expire(spare)));
+        }
+    }
+
+    @Override
     public CompletableFuture<Done> scrub(IntFunction<CompletableFuture<Done>> pace) {
         Iterator<Segment> needed = segments.stream()
                 .filter(segment -> segment.lastIndex > baseIndex)

@@ -28,13 +28,15 @@ public final class RecoveredLog {
     /** Completes, on any thread, when a payload turns out to be damaged later. */
     final CompletableFuture<UnreadableException> laterDamage;
 
+    private final SegmentReader reader = new SegmentReader();
+
     /** The unbroken run of entries that ends the log. */
     private final List<Entry> entries = new ArrayList<>();
 
     /** What {@link #sync} is to write back. */
     private final Map<Segment, LoneBit> lostBits = new LinkedHashMap<>();
 
-    /** Files in which a crash came before the first record was durable. Their sectors would pass for those of the next writer. */
+    /** Damaged spares, and files in which a crash came before the first record was durable. Their sectors would pass for those of the next writer. */
     private final List<Segment> unbegun = new ArrayList<>();
 
     /** Why entries may be missing before {@link #entries}. */
@@ -127,7 +129,7 @@ public final class RecoveredLog {
     private @Nullable LogState replay(
             Segment segment, boolean mayBeUnbegun, @Nullable LogState before, List<Segment> skipped)
             throws IOException {
-        Segment.Content content = segment.readAll();
+        Segment.Content content = reader.read(segment);
         byte[] file = content.records();
         SegmentScan scan = content.scan();
         Optional<LoneBit> lost = !segment.isInSectors && scan.tail() == SegmentScan.Tail.UNFINISHED

@@ -21,6 +21,9 @@ final class Segment {
     /** Entries are read in order, and no cache reads ahead for direct I/O. A replay must not wait for the disk at each. */
     private static final int READ_AHEAD_BYTES = 128 << 10;
 
+    /** Enough to know a spare by. Direct I/O reads no less. */
+    private static final int HEAD_BYTES = 4096;
+
     final long number;
 
     /** Whether its records are in {@link Sectors}. A plain file has only the records, and its name says whether it is the last. */
@@ -53,7 +56,9 @@ final class Segment {
     }
 
     /** @param isUnused whether it is a spare, to which nothing has been written under its present name */
-    record Content(byte[] records, SegmentScan scan, boolean isUnused) {}
+    record Content(byte[] records, SegmentScan scan, boolean isUnused) {
+        static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true);
+    }
 
     Segment(
             LogFolder folder,
@@ -106,11 +111,43 @@ final class Segment {
         dropped = true;
     }
 
-    /** Of a segment that nobody writes. */
-    Content readAll() throws IOException {
-        // Until the read has succeeded.
+    /**
+     * Of a segment that nobody writes.
+     *
+     * @param followsSpare whether the file with the number before is unused. Then {@link SpareFiles so is this}, unless its head shows
+     *     that the disk has lost that whole file.
+     */
+    Content readAll(boolean followsSpare) throws IOException {
+        // Until a read has succeeded.
         hasBadSector = true;
-        byte[] file = read(0, Integer.MAX_VALUE);
+        if (isInSectors && followsSpare) {
+            Optional<Sectors.Scan> head = scanHead();
+            if (head.filter(Sectors.Scan::isUsed).isEmpty()) {
+                hasBadSector = head.filter(Sectors.Scan::isReusable).isEmpty();
+                return Content.OF_SPARE;
+            }
+        }
+        try {
+            return contentOf(read(0, Integer.MAX_VALUE));
+        } catch (UnreadableException e) {
+            if (isInSectors
+                    && scanHead().filter(head -> !head.isUsed() && !head.isDamaged()).isPresent()) {
+                return Content.OF_SPARE;
+            }
+            throw e;
+        }
+    }
+
+    /** Nothing if it can't be read. */
+    private Optional<Sectors.Scan> scanHead() throws IOException {
+        try {
+            return Optional.of(Sectors.scan(read(0, HEAD_BYTES), number));
+        } catch (UnreadableException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Content contentOf(byte[] file) {
         if (!isInSectors) {
             return new Content(file, SegmentScan.of(file), false);
         }

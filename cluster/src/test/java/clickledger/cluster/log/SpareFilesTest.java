@@ -2,17 +2,22 @@ package clickledger.cluster.log;
 
 import static clickledger.cluster.log.TestLog.command;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpareFilesTest {
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
@@ -78,6 +83,76 @@ class SpareFilesTest {
     }
 
     @Test
+    void aStartReadsOnlyOneSpareThrough() throws IOException {
+        int fileBytes = 1 << 20;
+        TestLog log = new TestLog(disk, Base.EMPTY, 1, new LogLayout(fileBytes, () -> true));
+        for (int i = 0; i < 20; i++) {
+            log.append(nextIndex++, command(1, fileBytes * 3 / 4));
+        }
+        fillAndTrim(log, 0);
+        long before = disk.uncachedBytesRead();
+
+        var _ = new LogFolder(disk, "log").recover(Base.EMPTY);
+
+        assertThat(disk.uncachedBytesRead() - before).isLessThan(2L * fileBytes);
+    }
+
+    @Test
+    void damagedSparesAreDeletedAndCostNothing() throws IOException {
+        TestLog log = open();
+        fillAndTrim(log, 6);
+        disk.flipBit(path(7), Disk.SECTOR_BYTES, 0);
+        disk.makeUnreadable(path(8));
+        disk.flipBit(path(9), 0, 0);
+        disk.makeUnreadable(path(11));
+
+        assertThat(new LogFolder(disk, "log").commands().hasDamage()).isFalse();
+        assertThat(open().log.runs().covers(log.mark)).isTrue();
+        assertThat(disk.paths("log/log_.*")).containsExactly(path(6), path(10));
+    }
+
+    @Test
+    void aBadSectorBehindTheHeadOfTheNextSpareCostsNothing() throws IOException {
+        TestLog log = open();
+        log.append(nextIndex++, command(1, 20_000));
+        fillAndTrim(log, 1);
+        disk.makeUnreadableFrom(path(3), 10_000);
+
+        assertThat(open().log.runs().covers(log.mark)).isTrue();
+        assertThat(disk.paths("log/log_.*")).containsExactly(path(2));
+    }
+
+    @Test
+    void anUnreadableLastSegmentIsNoSpare() throws IOException {
+        TestLog log = open();
+        fillAndTrim(log, 4);
+
+        assertDamageToTheNextFileIsFound(log);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"renames, 0", "renames, 1", "deletes, 0", "deletes, 1"})
+    void norIsOneThatWasBegunAfterASpareWentAstray(String failingStep, int laterSpares) throws IOException {
+        TestLog log = open();
+        for (int i = 0; i < 3; i++) {
+            log.append(nextIndex++, command(1, 1500));
+        }
+        disk.onStep(step -> {
+            if (step.startsWith(failingStep) && step.endsWith("is done") == failingStep.equals("renames")) {
+                throw new UncheckedIOException(new IOException("it fails"));
+            }
+        });
+        log.log.trim(new Base(0, 1, TestLog.FOUNDING.voters()));
+        log.loop.runFor(SpareFiles.KEEP_MS + 1000);
+        disk.onStep(_ -> {});
+        log.log.trim(new Base(laterSpares, 1, TestLog.FOUNDING.voters()));
+        log.loop.runFor(1000);
+        assertThat(disk.exists(path(4))).isTrue();
+
+        assertDamageToTheNextFileIsFound(log);
+    }
+
+    @Test
     void theTrailersNeverChange() throws IOException {
         TestLog log = open();
         log.append(0, command(1, 500));
@@ -91,6 +166,18 @@ class SpareFilesTest {
                         "00000001000001f0000000005dbeeeee",
                         "00000001000101f00000028c18f62b92",
                         "00000001000200be0000028c523867d1");
+    }
+
+    private void assertDamageToTheNextFileIsFound(TestLog log) throws IOException {
+        LogFolder folder = new LogFolder(disk, "log");
+        log.append(nextIndex++, command(1, 1500));
+        disk.makeUnreadable("log/" + TestLog.segmentsInUse(folder).getLast());
+
+        assertThatThrownBy(() -> folder.recover(Base.EMPTY)).isInstanceOf(UnreadableException.class);
+    }
+
+    private static String path(long number) {
+        return Segment.pathInSectors("log", number);
     }
 
     /** Each entry takes a file. */

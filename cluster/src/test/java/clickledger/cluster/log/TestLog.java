@@ -47,7 +47,7 @@ public final class TestLog implements PhysicalLog.MarkStore {
     public static List<String> segmentsInUse(LogFolder folder) throws IOException {
         List<String> names = new ArrayList<>();
         for (Segment segment : folder.segments(_ -> {})) {
-            if (!segment.readAll().isUnused()) {
+            if (!segment.readAll(false).isUnused()) {
                 names.add(segment.path().substring(folder.path().length() + 1));
             }
         }

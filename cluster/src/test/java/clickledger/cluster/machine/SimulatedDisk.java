@@ -41,6 +41,7 @@ public final class SimulatedDisk implements Disk {
     private Consumer<String> onStep = _ -> {};
     private long stepsToPowerCut;
     private long replacements;
+    private long uncachedBytesRead;
     private boolean off;
     private long freeBytes = FREE_BYTES;
     private Predicate<String> failsRead = _ -> false;
@@ -105,6 +106,15 @@ public final class SimulatedDisk implements Disk {
     /** Likewise, but only while the file has this name. */
     public void makeUnreadableInPlace(String path) {
         files.get(path).unreadableAt = path;
+    }
+
+    /** Likewise, but only for uncached reads that go past the offset. */
+    public void makeUnreadableFrom(String path, long offset) {
+        files.get(path).readableBytes = offset;
+    }
+
+    public long uncachedBytesRead() {
+        return uncachedBytesRead;
     }
 
     /** The first read under each such name gives EIO. */
@@ -229,7 +239,13 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public byte[] readUncached(String path, long offset, int maxLength) throws IOException {
-        return readable(path).read(offset, maxLength);
+        SimulatedFile file = readable(path);
+        byte[] bytes = file.read(offset, maxLength);
+        if (offset + bytes.length > file.readableBytes) {
+            throw new UnreadableException(path, "Input/output error");
+        }
+        uncachedBytesRead += bytes.length;
+        return bytes;
     }
 
     @Override

@@ -27,6 +27,9 @@ final class SimulatedFile {
     /** A name under which every read fails, or null. */
     String unreadableAt;
 
+    /** Uncached reads that go past this offset fail. */
+    long readableBytes = Long.MAX_VALUE;
+
     /** Whether its name is durable. */
     boolean named;
 
