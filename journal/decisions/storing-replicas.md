@@ -76,3 +76,9 @@ An emptied node began to store while it still fetched archive files, and so forg
 
 - A replica that has warmed started from another node's checkpoint, so it asks for [reviews of the rules](../../docs/internals/mending.md) after its next three checks.
 - When a computing replica of three is lost, counts stand still until the third is warm.
+
+## When copies fail
+
+`StoringReplicaFaultTest` cut a storing replica's bulk lane while entries still reached it. The mirror took a question that got no answer for "nothing newer",
+so the replica never warmed and its log was never trimmed. Counting those as failures was not enough: the replica stored again after 10 s, before it had written
+the archive files that its checkpoint needed. So one that fails to store now computes for the longest wait at once.

@@ -234,17 +234,19 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     }
 
     public CompletableFuture<Optional<Offer>> offerOf(int node) {
-        return offerOf(node, new FileSource.ReadCheckpoint(folder.shard()));
+        return offerOf(node, new FileSource.ReadCheckpoint(folder.shard())).exceptionally(_ -> Optional.empty());
     }
 
+    /** It fails unless the node says whether it has one. */
     CompletableFuture<Optional<Offer>> offerAfter(long index, int node) {
-        return offerOf(node, new FileSource.ReadNewerCheckpoint(folder.shard(), index));
+        return offerOf(node, new FileSource.ReadNewerCheckpoint(folder.shard(), index))
+                .exceptionallyCompose(failure -> Refusal.of(failure).code() == Refusal.Code.NOT_FOUND
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Optional<Offer>> offerOf(int node, Request<StoredCheckpoint> read) {
-        return ask(node, read)
-                .handle((checkpoint, failure) ->
-                        failure == null ? Optional.of(new Offer(node, checkpoint)) : Optional.empty());
+        return ask(node, read).thenApply(checkpoint -> Optional.of(new Offer(node, checkpoint)));
     }
 
     /** Only a leader reads archive files soon, and it writes its own. */

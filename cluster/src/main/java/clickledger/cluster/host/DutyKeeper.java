@@ -153,7 +153,9 @@ final class DutyKeeper {
             askFollowers(member.leadership(), voters, reports);
         }
         demand.look(others(voters, reports), RaftHost.CHECK_MS);
-        Optional<String> need = ownNeed(member);
+        Optional<String> stuck = whyStuck();
+        stuck.ifPresent(_ -> demand.failedToStore());
+        Optional<String> need = stuck.or(() -> ownNeed(member));
         need.ifPresent(_ -> demand.need());
         follow(need.orElse("too few others compute"));
     }
@@ -207,6 +209,12 @@ final class DutyKeeper {
         return keeper.folder.checkpoint() != null && services.shardMap().has(shard);
     }
 
+    private Optional<String> whyStuck() {
+        return Optional.ofNullable(keeper.instance())
+                .flatMap(ReplicaInstance::whyStuck)
+                .map(why -> "it can't take the others' checkpoints: " + why);
+    }
+
     /** Why it must compute, whatever the others do. */
     private Optional<String> ownNeed(RaftMember member) {
         ReplicaInstance instance = keeper.instance();
@@ -214,9 +222,7 @@ final class DutyKeeper {
             return Optional.of("it has won an election");
         }
         if (duty == Duty.STORING) {
-            return Optional.ofNullable(instance)
-                    .flatMap(ReplicaInstance::whyStuck)
-                    .map(why -> "it can't take the others' checkpoints: " + why);
+            return Optional.empty();
         }
         // The next instance would not know which files are overdue, and the node would pass for healthy.
         boolean isSettled = instance != null

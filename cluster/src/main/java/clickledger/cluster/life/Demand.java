@@ -58,6 +58,12 @@ public final class Demand {
         storedMs = 0;
     }
 
+    /** It could not store. It needs time to make up for that, and the cause may well last. */
+    public void failedToStore() {
+        need();
+        patienceMs = LONGEST_SPARE_MS;
+    }
+
     /** {@code sinceMs} is the usual time between two looks. */
     public void look(Others others, long sinceMs) {
         askedForMs = Math.max(0, askedForMs - sinceMs);

@@ -31,6 +31,7 @@ public final class Network {
 
     private final Scheduler scheduler;
     private final Set<Link> cut = new HashSet<>();
+    private final Set<Integer> withoutBulk = new HashSet<>();
     private final Set<Link> withoutData = new HashSet<>();
     private final Map<Integer, Impairment> impairments = new HashMap<>();
     private double trouble;
@@ -70,6 +71,11 @@ public final class Network {
         withoutData.add(new Link(from, to));
     }
 
+    /** Entries still reach the node, but it can fetch no file or checkpoint. */
+    public void silenceBulkLaneOf(int node) {
+        withoutBulk.add(node);
+    }
+
     public void heal() {
         scheduler.trace(() -> "the network heals");
         if (!cut.isEmpty() || !withoutData.isEmpty()) {
@@ -77,6 +83,7 @@ public final class Network {
         }
         cut.clear();
         withoutData.clear();
+        withoutBulk.clear();
     }
 
     /** Cuts the node off from the others, both ways. */
@@ -164,6 +171,9 @@ public final class Network {
     /** A client's repeats are its own retries, so that "certainly not stored" can be checked. */
     private void sendRequest(int from, int to, Request<?> request, Runnable arrival) {
         if (request.lane() == Request.Lane.DATA && withoutData.contains(new Link(from, to))) {
+            return;
+        }
+        if (request.lane() == Request.Lane.BULK && from != to && withoutBulk.contains(from)) {
             return;
         }
         send(from, to, arrival);
