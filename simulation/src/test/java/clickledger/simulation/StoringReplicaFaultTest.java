@@ -83,7 +83,8 @@ class StoringReplicaFaultTest {
         assertThat(paths).isNotEmpty();
         storing.node().expectDamageAt(paths);
         paths.forEach(storing.node().dataDisk()::flipBit);
-        Node lost = with(Duty.COMPUTING).get(world.scheduler().random().nextInt(2)).node();
+        Node lost =
+                with(Duty.COMPUTING).get(world.scheduler().random().nextInt(2)).node();
         lost.kill();
 
         long index = sendAndCheckpoint();

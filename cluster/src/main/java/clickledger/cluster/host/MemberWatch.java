@@ -239,9 +239,7 @@ final class MemberWatch {
 
     /** Only while the replica runs, since Recovery goes by where the log begins. */
     private void trimLog(@Nullable ReplicaInstance instance) {
-        if (services.space().isLow()) {
-            member.disk().deleteSpares();
-        }
+        member.disk().setLacksRoom(services.space().isLow());
         StoredCheckpoint checkpoint = keeper.folder.checkpoint();
         if (instance != null && checkpoint != null) {
             long mostBytes =

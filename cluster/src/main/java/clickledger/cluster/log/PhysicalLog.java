@@ -222,8 +222,9 @@ public final class PhysicalLog implements RaftLog {
     }
 
     @Override
-    public void deleteSpares() {
-        if (closed == null && tidied.isDone()) {
+    public void setLacksRoom(boolean lacks) {
+        spares.setLacksRoom(lacks);
+        if (lacks && closed == null && tidied.isDone()) {
             Arrays.stream(spares.all()).forEach(spare -> tidy(() -> spares.expire(spare)));
         }
     }

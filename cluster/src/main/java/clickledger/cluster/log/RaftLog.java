@@ -58,8 +58,8 @@ public interface RaftLog {
     /** Lets go of the entries up to a {@link #trimPoint}, which a durable checkpoint covers. */
     void trim(Base base);
 
-    /** Gives back the room of the trimmed files that it keeps to write over. */
-    void deleteSpares();
+    /** While its disk lacks room, it keeps no trimmed files to write over. */
+    void setLacksRoom(boolean lacks);
 
     /**
      * Reads the log through. If it is damaged, the log fails.

@@ -131,7 +131,9 @@ final class Segment {
             return contentOf(read(0, Integer.MAX_VALUE));
         } catch (UnreadableException e) {
             if (isInSectors
-                    && scanHead().filter(head -> !head.isUsed() && !head.isDamaged()).isPresent()) {
+                    && scanHead()
+                            .filter(head -> !head.isUsed() && !head.isDamaged())
+                            .isPresent()) {
                 return Content.OF_SPARE;
             }
             throw e;

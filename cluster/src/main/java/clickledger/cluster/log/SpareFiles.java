@@ -31,6 +31,7 @@ final class SpareFiles {
     private final Set<Long> uncertain = new HashSet<>();
 
     private long lastNumber;
+    private boolean lacksRoom;
 
     /** @param lastNumber the highest in the folder */
     SpareFiles(LogFolder folder, long lastNumber) {
@@ -78,6 +79,10 @@ final class SpareFiles {
         }
     }
 
+    synchronized void setLacksRoom(boolean lacks) {
+        lacksRoom = lacks;
+    }
+
     synchronized long[] all() {
         return numbers.stream().mapToLong(Long::longValue).toArray();
     }
@@ -96,6 +101,6 @@ final class SpareFiles {
     }
 
     private synchronized boolean isFull() {
-        return numbers.size() >= MAX_KEPT;
+        return lacksRoom || numbers.size() >= MAX_KEPT;
     }
 }
