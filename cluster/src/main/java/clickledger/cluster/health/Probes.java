@@ -26,7 +26,7 @@ final class Probes {
     private static final long UNKNOWN = -1;
 
     /** TCP takes at least 200 ms to repeat a lone packet. */
-    private static final long LOST_PACKET_MS = 150;
+    static final long LOST_PACKET_MS = 150;
 
     /** At the usual pace few probes would meet a loss of 2%, so after a sign of one they go more often for a while. */
     private static final long HURRIED_GAP_MS = 6;

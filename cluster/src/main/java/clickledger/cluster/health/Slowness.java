@@ -18,6 +18,9 @@ final class Slowness {
     /** A time is late if it is over so many times the usual one, plus the margin. */
     private static final int FACTOR = 3;
 
+    private static final int CORE_WAITS_OF_A_PROBE = 3;
+    private static final int CORE_WAITS_OF_A_WRITE = 2;
+
     /** A single pause spoils up to two rounds. */
     private static final int WINDOW_ROUNDS = 8;
 
@@ -47,7 +50,7 @@ final class Slowness {
      * All that is known of a round.
      *
      * @param pauseMs how late this node's own timer has been
-     * @param overworked whether its own work fills its cores, so that any node would be as slow in its place
+     * @param overworked whether its own work fills its cores, so that any node would pause as much in its place
      * @param stall what stands still on it, if anything
      */
     record Round(
@@ -119,30 +122,28 @@ final class Slowness {
             return null;
         }
         boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
+        // Work explains only the waits for a core, and the node's own timer shows how long one takes.
+        long coreWaitMs = round.overworked() ? round.pauseMs() : 0;
+        long excusedMs = CORE_WAITS_OF_A_PROBE * coreWaitMs;
         // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
-        if (most(
-                        all,
-                        witness -> isLate(
-                                witness.bestMs() - (round.overworked() ? FACTOR * round.pauseMs() : 0),
-                                witness.usualBestMs()))
-                && !pausesMore) {
+        if (most(all, witness -> isLate(witness.bestMs() - excusedMs, witness.usualBestMs())) && !pausesMore) {
             return new Finding(
                     Cause.DELAY,
                     "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
         }
-        if (round.overworked()) {
-            return null;
-        }
-        if (most(
-                all,
-                witness -> isLate(witness.worstMs(), witness.usualMs())
-                        || isLate(witness.bestMs(), witness.usualBestMs()))) {
+        // The timer misses some of the waits, so work leaves only what is as late as a lost packet unexplained.
+        Predicate<Witness> answersLate = round.overworked()
+                ? witness -> witness.worstMs() - excusedMs >= Probes.LOST_PACKET_MS
+                        && isLate(witness.worstMs() - excusedMs, witness.usualMs())
+                : witness -> isLate(witness.worstMs(), witness.usualMs())
+                        || isLate(witness.bestMs(), witness.usualBestMs());
+        if (most(all, answersLate)) {
             String times = times("up to", all, Witness::worstMs, Witness::usualMs);
             return pausesMore || FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
                     ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
                     : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
         }
-        if (most(all, witness -> isLate(round.diskMs(), witness.diskMs()))) {
+        if (most(all, witness -> isLate(round.diskMs() - CORE_WAITS_OF_A_WRITE * coreWaitMs, witness.diskMs()))) {
             return new Finding(
                     Cause.DISK,
                     "its disk takes " + round.diskMs() + " ms, and the others' " + median(all, Witness::diskMs));

@@ -68,12 +68,27 @@ class SlownessTest {
         });
     }
 
+    /** Its timer fires every 100 ms, and so misses up to that much of the longest wait. */
     @Test
     void aNodeThatIsLateByItsOwnWorkIsNotSlow() {
         forSeeds((random, judged) -> {
-            int lateMs = random.nextInt(1000);
-            judged.take(round(new Witness(lateMs, 1, 2, 1, 1), random.nextInt(1000), random.nextInt(lateMs + 1), true));
+            int pauseMs = random.nextInt(1000);
+            Witness each = new Witness(3L * pauseMs + random.nextInt(100), random.nextInt(3 * pauseMs + 1), 2, 1, 1);
+            judged.take(round(each, 2L * pauseMs, pauseMs, true));
         });
+    }
+
+    /** The times are from five real nodes with one full core each. */
+    @Test
+    void workIsNoExcuseForASlowDisk() {
+        assertThat(msUntil(true, round(new Witness(38, 5, 34, 2, 9), 92, 11, true))).isLessThanOrEqualTo(3000);
+        assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.DISK);
+    }
+
+    @Test
+    void workIsNoExcuseForLostPackets() {
+        assertThat(msUntil(true, round(new Witness(230, 5, 34, 2, 9), 9, 11, true))).isLessThanOrEqualTo(3000);
+        assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.LOSS);
     }
 
     @Test
