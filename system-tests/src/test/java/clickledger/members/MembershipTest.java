@@ -94,6 +94,20 @@ class MembershipTest {
         }
     }
 
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void aLocalClusterWithADrainedNodeStartsAgain() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, NOW, Map.of())) {
+            nodes("drain", "2");
+            eventually().until(() -> cluster.node(2).get("/health/ready").status() == 503);
+            cluster.local().stop();
+
+            cluster.startAll();
+
+            assertThat(cluster.node(2).get("/health/ready").status()).isEqualTo(503);
+        }
+    }
+
     private JsonNode nodes(String... arguments) {
         Command command = run(arguments);
         assertThat(command.exitCode()).as(command.err()).isZero();

@@ -1,5 +1,8 @@
 package clickledger.cli.local;
 
+import java.io.InputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 import clickledger.cluster.net.Certificates;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -8,7 +11,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import javax.net.ssl.HttpsURLConnection;
 
-/** Asks one local node, once, whether it serves. */
+/** Asks one local node, once, whether it serves. One that is drained or slow does, though it sends clients away. */
 final class Probe {
     private static final int TIMEOUT_MS = 2000;
 
@@ -25,12 +28,17 @@ final class Probe {
             probe.setConnectTimeout(TIMEOUT_MS);
             probe.setReadTimeout(TIMEOUT_MS);
             try {
-                return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
+                return probe.getResponseCode() == HttpURLConnection.HTTP_OK || isOnlyAvoided(probe);
             } finally {
                 probe.disconnect();
             }
-        } catch (IOException _) {
+        } catch (IOException | JacksonException _) {
             return false;
         }
+    }
+
+    private static boolean isOnlyAvoided(HttpURLConnection probe) {
+        InputStream problem = probe.getErrorStream();
+        return problem != null && JsonMapper.shared().readTree(problem).path("code").stringValue("").equals("avoided");
     }
 }

@@ -164,6 +164,9 @@ public final class ClusterRoutes {
         if (!tokens.isLoaded()) {
             throw Problem.unavailable("this node has not got the tokens from the control shard yet");
         }
+        Ready.whyAvoided(node.nodes().get(), node.self()).ifPresent(why -> {
+            throw new Problem(503, "avoided", why);
+        });
         return new Readiness(true);
     }
 

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
 import clickledger.cluster.net.ReplicaReport;
@@ -18,6 +19,15 @@ final class Ready {
 
     private Ready() {}
 
+    /** A node with no {@link #obstacle} serves, but others may still be the better choice. */
+    static Optional<String> whyAvoided(List<NodeView> nodes, int self) {
+        return nodes.stream()
+                .filter(view -> view.member().id() == self)
+                .findAny()
+                .map(NodeView::avoided)
+                .map(why -> "this node is avoided, because " + why.detail());
+    }
+
     static Optional<String> obstacle(List<NodeView> nodes, Set<ShardId> cutOffFrom, int self, long runningMs) {
         if (!cutOffFrom.isEmpty()) {
             return Optional.of("this node cannot reach the leader of "
@@ -30,8 +40,8 @@ final class Ready {
         if (own == null) {
             return Optional.of("this node is catching up");
         }
-        if (own.avoided() != null) {
-            return Optional.of("this node is avoided, because " + own.avoided().detail());
+        if (own.avoided() != null && own.avoided().kind() == AvoidedNodes.Kind.STOPPING) {
+            return whyAvoided(nodes, self);
         }
         List<ShardId> leaderless = own.replicas().stream()
                 .map(ReplicaReport::shard)

@@ -54,7 +54,7 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
             GET /v1/explain: fraud finance operator
             GET /v1/status: ingest advertiser fraud finance spend credits backup operator
-            GET /v1/routes: ingest fraud finance spend operator
+            GET /v1/routes: ingest fraud finance spend credits backup operator
             GET /v1/zone: ingest advertiser fraud finance spend credits backup operator
             GET /v1/whoami: ingest advertiser fraud finance spend credits backup operator
             GET /v1/periods/{period}/credits.csv: finance operator
