@@ -33,38 +33,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpsTest {
-    private static final String PASSWORD = "for-this-test";
-
     private static HttpsServer server;
     private static Path caFile;
 
     @BeforeAll
     static void startAServerWithACertificateForTheLoopbackAddress(@TempDir Path directory) throws Exception {
-        Path storeFile = directory.resolve("server.p12");
-        List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
-        keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node"));
-        keytool.addAll(List.of(
-                "-ext",
-                "2.5.29.17=" + subjectAlternativeNames(),
-                "-storepass",
-                PASSWORD,
-                "-keystore",
-                storeFile.toString()));
-        assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
-
-        KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
-        String certificate = Base64.getMimeEncoder()
-                .encodeToString(store.getCertificate("node").getEncoded());
-        caFile = Files.writeString(
-                directory.resolve("ca.pem"),
-                "-----BEGIN CERTIFICATE-----\n" + certificate + "\n-----END CERTIFICATE-----\n");
-        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
-        keys.init(store, PASSWORD.toCharArray());
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(keys.getKeyManagers(), null, null);
-
-        server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+        TestCertificate certificate = new TestCertificate(directory, "2.5.29.17=" + subjectAlternativeNames());
+        caFile = certificate.caFile;
+        server = certificate.newServer();
         server.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200, 1);
             exchange.getResponseBody().write('7');

@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import com.sun.net.httpserver.HttpsServer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -38,7 +39,11 @@ final class StubNode implements AutoCloseable {
     }
 
     StubNode(InetSocketAddress address, Function<Received, Answer> script) throws IOException {
-        server = HttpServer.create(address, 0);
+        this(HttpServer.create(address, 0), script);
+    }
+
+    StubNode(HttpServer server, Function<Received, Answer> script) {
+        this.server = server;
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/health/ready", exchange -> reply(exchange, health.get()));
         server.createContext("/v1/routes", exchange -> reply(exchange, routes.get()));
@@ -62,7 +67,7 @@ final class StubNode implements AutoCloseable {
     }
 
     String url() {
-        return "http://127.0.0.1:" + port();
+        return (server instanceof HttpsServer ? "https" : "http") + "://127.0.0.1:" + port();
     }
 
     int port() {
