@@ -84,7 +84,8 @@ class LearnedNodeTest {
                         """.formatted(given.url(), leader));
             };
             for (int id = 0; requests.get() == 0 && routesGiven.get() < mostRoutes; id++) {
-                assertThat(client.submit(new Click("c" + id, 17, 4211, Instant.EPOCH, 1, null)).join())
+                assertThat(client.submit(new Click("c" + id, 17, 4211, Instant.EPOCH, 1, null))
+                                .join())
                         .matches(Outcome::confirmed);
             }
         }

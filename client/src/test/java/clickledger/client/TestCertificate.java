@@ -28,13 +28,7 @@ final class TestCertificate {
         Path storeFile = directory.resolve("server.p12");
         List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node"));
-        keytool.addAll(List.of(
-                "-ext",
-                names,
-                "-storepass",
-                PASSWORD,
-                "-keystore",
-                storeFile.toString()));
+        keytool.addAll(List.of("-ext", names, "-storepass", PASSWORD, "-keystore", storeFile.toString()));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
 
         KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());

@@ -48,7 +48,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,7 +75,7 @@ class ArchiveProtocolTest {
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
     private boolean firstCheckerHangs;
-    private boolean anotherWasAsked;
+    private boolean backgroundIsPrompt;
     private Integer hungChecker;
     private int clicks;
     private final World world = new World(scheduler, spec(), 3, this::open);
@@ -234,14 +236,11 @@ class ArchiveProtocolTest {
     @Test
     void aCheckThatHangsIsAlsoAskedOfAnotherNode() {
         firstCheckerHangs = true;
+        backgroundIsPrompt = true;
         fill(1);
-        assertThat(scheduler.runUntil(() -> hungChecker != null, Inspector.PATIENCE_MS))
-                .isTrue();
-        scheduler.runFor(2500);
-        assertThat(anotherWasAsked).isTrue();
-        // Its background work may take 2 s a step. The first check's timeout has not come by then.
-        scheduler.runFor(5000);
+        scheduler.runFor(3000);
 
+        assertThat(hungChecker).isNotNull();
         assertThat(inspector.ask(SHARD, WHOLE).segments()).hasSize(1);
         assertThat(checkers).hasSize(1).doesNotContainAnyElementsOf(writers);
     }
@@ -479,7 +478,7 @@ class ArchiveProtocolTest {
         });
         ReplicaContext flaky = Interposer.wrap(
                 ReplicaContext.class,
-                restartingOnStop(context),
+                restartingOnStop(promptIfAsked(context)),
                 "fetch",
                 (from, fetch) -> cannotFetch.contains(context.node())
                         ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no copying"))
@@ -495,10 +494,21 @@ class ArchiveProtocolTest {
                 if (hungChecker == context.node()) {
                     return new CompletableFuture<>();
                 }
-                anotherWasAsked = true;
             }
             return handle.apply(request);
         });
+    }
+
+    /** The simulation lets one piece of background work in twenty take up to 2 s, which would hide a timer's length. */
+    private ReplicaContext promptIfAsked(ReplicaContext context) {
+        Loop loop = Interposer.wrap(Loop.class, context.loop(), "background", (work, background) -> {
+            if (!backgroundIsPrompt) {
+                return background.apply(work);
+            }
+            FutureTask<?> task = new FutureTask<>((Callable<?>) work);
+            return CompletableFuture.runAsync(task, context.loop()).thenApply(_ -> task.resultNow());
+        });
+        return Interposer.wrap(ReplicaContext.class, context, "loop", (_, _) -> loop);
     }
 
     /** The simulation takes a replica that stops itself for a bug, unless a test expects it. */

@@ -144,8 +144,16 @@ class FraudRulesTest {
             }
             // This one finds its clicks only in the Parquet files.
             time.advanceTo(createdMs + 6 * DAY_MS);
-            // Four that watch with a limit would have it refused.
-            awaitFinishedRules();
+            // It joins those that are still at work. Only four with a limit would have it refused.
+            inspector.await(
+                    ShardId.CONTROL,
+                    new RuleRequests.ListRules(Long.MAX_VALUE, 100),
+                    page -> page.rules().stream()
+                                    .filter(rule -> rule.outcome().state() == Rule.State.APPLYING
+                                            || rule.outcome().state() == Rule.State.WATCHING)
+                                    .filter(rule -> rule.terms().maxClicksPerMinute() != null)
+                                    .count()
+                            < 4);
             inspector.await(ShardId.CONTROL, new RuleRequests.Create("last", terms(), "test"), _ -> true);
             List<Rule> finished = awaitFinishedRules();
             time.advanceTo(createdMs + 8 * DAY_MS);

@@ -4,6 +4,7 @@ import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
 import clickledger.cluster.net.Duty;
 import clickledger.core.replica.Compute;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
@@ -33,7 +34,7 @@ record Inspector(World world) {
         return poll(shard + " " + request, () -> world.outside().callLeader(shard, request, TIMEOUT_MS), wanted);
     }
 
-    /** A member that only stores is made to compute, if it can't answer otherwise. */
+    /** A member that only stores is made to compute if it refuses for that reason. That must cure no other failure. */
     <R> R await(ShardId shard, Member member, Request<R> request, Predicate<R> wanted) {
         int node = member.node().id();
         return poll(
@@ -41,7 +42,9 @@ record Inspector(World world) {
                 () -> world.outside()
                         .callReplica(node, shard, request, TIMEOUT_MS)
                         .whenComplete((_, failure) -> {
-                            if (failure != null && member.duty() == Duty.STORING) {
+                            if (failure != null
+                                    && member.duty() == Duty.STORING
+                                    && Refusal.of(failure).getMessage().contains("only stores")) {
                                 Compute.ask(world.outside(), shard, node);
                             }
                         }),

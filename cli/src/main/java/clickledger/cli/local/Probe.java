@@ -1,15 +1,15 @@
 package clickledger.cli.local;
 
-import java.io.InputStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 import clickledger.cluster.net.Certificates;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import javax.net.ssl.HttpsURLConnection;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Asks one local node, once, whether it serves. One that is drained or slow does, though it sends clients away. */
 final class Probe {
@@ -39,6 +39,11 @@ final class Probe {
 
     private static boolean isOnlyAvoided(HttpURLConnection probe) {
         InputStream problem = probe.getErrorStream();
-        return problem != null && JsonMapper.shared().readTree(problem).path("code").stringValue("").equals("avoided");
+        return problem != null
+                && JsonMapper.shared()
+                        .readTree(problem)
+                        .path("code")
+                        .stringValue("")
+                        .equals("avoided");
     }
 }

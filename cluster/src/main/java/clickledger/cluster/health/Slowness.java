@@ -135,8 +135,8 @@ final class Slowness {
         Predicate<Witness> answersLate = round.overworked()
                 ? witness -> witness.worstMs() - excusedMs >= Probes.LOST_PACKET_MS
                         && isLate(witness.worstMs() - excusedMs, witness.usualMs())
-                : witness -> isLate(witness.worstMs(), witness.usualMs())
-                        || isLate(witness.bestMs(), witness.usualBestMs());
+                : witness ->
+                        isLate(witness.worstMs(), witness.usualMs()) || isLate(witness.bestMs(), witness.usualBestMs());
         if (most(all, answersLate)) {
             String times = times("up to", all, Witness::worstMs, Witness::usualMs);
             return pausesMore || FACTOR * round.pauseMs() >= median(all, Witness::worstMs)

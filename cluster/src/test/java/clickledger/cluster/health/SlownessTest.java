@@ -81,13 +81,15 @@ class SlownessTest {
     /** The times are from five real nodes with one full core each. */
     @Test
     void workIsNoExcuseForASlowDisk() {
-        assertThat(msUntil(true, round(new Witness(38, 5, 34, 2, 9), 92, 11, true))).isLessThanOrEqualTo(3000);
+        assertThat(msUntil(true, round(new Witness(38, 5, 34, 2, 9), 92, 11, true)))
+                .isLessThanOrEqualTo(3000);
         assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.DISK);
     }
 
     @Test
     void workIsNoExcuseForLostPackets() {
-        assertThat(msUntil(true, round(new Witness(230, 5, 34, 2, 9), 9, 11, true))).isLessThanOrEqualTo(3000);
+        assertThat(msUntil(true, round(new Witness(230, 5, 34, 2, 9), 9, 11, true)))
+                .isLessThanOrEqualTo(3000);
         assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.LOSS);
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.cluster.log.TornWrite;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileStore;
 import java.io.IOException;
@@ -31,6 +32,11 @@ class DiskFaultTest {
     /** Several election timeouts. */
     private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(3);
 
+    /** Format versions. Logs stay plain until an upgrade is finished. */
+    private static final int PLAIN_LOGS = 2;
+
+    private static final int LOGS_IN_SECTORS = 3;
+
     @TempDir
     Path root;
 
@@ -46,7 +52,17 @@ class DiskFaultTest {
     @ParameterizedTest
     @EnumSource
     void aForgetfulNodeAndALaggingOneDoNotServe(Loss loss) throws IOException {
-        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+        forgetBesideALaggingNode(loss, PLAIN_LOGS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHORTENED_LOG", "FLIPPED_LAST_ENTRY"})
+    void norDoTheyWithLogsInSectors(Loss loss) throws IOException {
+        forgetBesideALaggingNode(loss, LOGS_IN_SECTORS);
+    }
+
+    private void forgetBesideALaggingNode(Loss loss, int format) throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3, format)) {
             Node a = cluster.node(1);
             Node b = cluster.node(2);
             Node c = cluster.node(3);
@@ -103,16 +119,22 @@ class DiskFaultTest {
         }
     }
 
-    @Test
-    void aTornTailOnEveryNodeCostsNoVote() throws IOException {
-        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+    @ParameterizedTest
+    @ValueSource(ints = {PLAIN_LOGS, LOGS_IN_SECTORS})
+    void aTornTailOnEveryNodeCostsNoVote(int format) throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3, format)) {
             cluster.add(5, 0);
             cluster.nodes.forEach(Node::stop);
             byte[] torn = new byte[4096];
             Arrays.fill(torn, 0, 700, (byte) 0x91);
             torn[1] = 0x10;
             for (Node node : cluster.nodes) {
-                Files.write(node.segments().getLast(), torn, StandardOpenOption.APPEND);
+                Path last = node.segments().getLast();
+                if (format == PLAIN_LOGS) {
+                    Files.write(last, torn, StandardOpenOption.APPEND);
+                } else {
+                    TornWrite.appendInSectors(last, Arrays.copyOf(torn, 700));
+                }
             }
             cluster.nodes.forEach(Node::start);
             cluster.assertNothingLost();

@@ -23,6 +23,7 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -66,6 +67,9 @@ final class TestCluster implements AutoCloseable {
     private final ClusterDefinition definition;
     private boolean founded;
 
+    /** These nodes have no roster that would tell them. */
+    private int format = FormatVersion.OLDEST_WRITTEN;
+
     TestCluster(Path root, int size, int replicas) throws IOException {
         List<Integer> ports = new ArrayList<>();
         for (int id = 1; id <= size; id++) {
@@ -80,7 +84,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     static TestCluster started(Path root, int size, int replicas) throws IOException {
+        return started(root, size, replicas, FormatVersion.OLDEST_WRITTEN);
+    }
+
+    static TestCluster started(Path root, int size, int replicas, int format) throws IOException {
         TestCluster cluster = new TestCluster(root, size, replicas);
+        cluster.format = format;
         try {
             cluster.nodes.forEach(Node::start);
             cluster.awaitSettled();
@@ -258,6 +267,7 @@ final class TestCluster implements AutoCloseable {
                         definition,
                         new Settings(settings, Setting.OF_NODE));
                 Directory directory = new Directory(id, 0, members);
+                directory.allowFormat(format);
                 machine = new LocalMachine(
                         config.dataDir(),
                         config.configDir(),

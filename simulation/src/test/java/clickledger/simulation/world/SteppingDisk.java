@@ -70,6 +70,10 @@ final class SteppingDisk {
         if (method.equals("replace") || method.equals("delete") || method.equals("rename")) {
             changed(method, (String) arguments[0]);
         }
+        if (method.equals("rename") && ((String) arguments[0]).contains("/displaced/")) {
+            // A checkpoint that is put back must be as whole as a new one.
+            changed("replace", (String) arguments[1]);
+        }
         return result instanceof Disk.Store store ? stepping(store, shardOf((String) arguments[0])) : result;
     }
 
