@@ -38,7 +38,9 @@ All are from `bench` on six server cores of a machine with a load of 50 to 150, 
 | 2 of 5 | 7,498 | |
 
 So one storing replica of three saves 15 to 17%. **Five replicas took 1.8 times the CPU of three, against a target of 1.5.** Five nodes saturated the six cores, and two of five came out no cheaper than three.
-They also had five shards of each kind, and so 3.3 times the pairs of leader and follower: the threads for peers and disks took 2,960 ns against 1,480. That comparison needs a quiet machine.
+They also had five shards of each kind, and so 3.3 times the pairs of leader and follower: the threads for peers and disks took 2,960 ns against 1,480.
+With three shards on both, at 300,000/s and in one run each, 2 of 3 took 8,960 ns, 3 of 5 took 13,650 and 2 of 5 took 10,960. That is **1.52 times with a majority, and 1.22 with two**; with the compiler, 1.41 and 1.25.
+So the majority may cost more than the prototype's figure says. Threads that it doesn't touch were also 30% dearer in its run, so this comparison needs a quiet machine.
 
 | longest gap when a node is killed at 250,000/s | ms |
 |---|---|
