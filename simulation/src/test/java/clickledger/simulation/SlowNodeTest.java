@@ -113,6 +113,19 @@ class SlowNodeTest {
         assertThat(allAvoid(List.of(slow))).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void twoSlowNodesDoNotTakeTurnsWhenADeadOneLeavesRoomForOne(Fault fault) {
+        found(5);
+        world.nodes().subList(0, 2).forEach(node -> strike(node, fault));
+        scheduler.runFor(15_000);
+        world.node(3).kill();
+        scheduler.runFor(3000);
+
+        assertThat(scheduler.runUntil(() -> !allAvoid(List.of(world.node(1))), 60_000))
+                .isFalse();
+    }
+
     @Test
     void aDrainedNodeWithNoSpareOneGoesOnVotingAndLeadsOnlyForWantOfAnother() {
         found(3);

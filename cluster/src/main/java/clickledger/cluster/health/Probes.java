@@ -173,7 +173,8 @@ final class Probes {
                 .mapToLong(time)
                 .sorted()
                 .toArray();
-        return others.length == 0 ? UNKNOWN : others[others.length / 2];
+        // A slow node must match the better of two, or another for which the minority has no room would clear it.
+        return others.length == 0 ? UNKNOWN : others[(others.length - (isSlow(judged) ? 1 : 0)) / 2];
     }
 
     private boolean isSlow(Link link) {
