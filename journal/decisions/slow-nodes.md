@@ -55,6 +55,6 @@ still at work. Every run was exact. The aim of 250,000/s with 5,000 reads/s was 
 - **The longest round trips hide a delay while all cores are busy.** The first real run needed 11.7 s. The shortest ones are now compared too.
 - **Probes 10 ms apart found 2% loss too late.** They now go every 6 ms after a sign of loss.
 - **Hurrying only when a link was worse than the others biased the comparison.** With loss everywhere, the node that probed most looked worst. Now any lost packet makes a node hurry.
-- **The excuse for overwork is too wide.** In the last run with a slow disk, the node's one core was most likely full of compiling, which excuses its disk too. That was not traced, and is open.
+- **The excuse for overwork was too wide,** and **two slow nodes took turns at being avoided.** [A later check](../measurements/2027-01-08-slow-nodes-and-routing.md) traced and mended both.
 - A node that can send no data is not avoided, only not ready, so it still gets a lead at growing intervals.
 - Copies for catching up still go at the fixed `copy.rate`. The probes' times could steer them; that was not tried.
