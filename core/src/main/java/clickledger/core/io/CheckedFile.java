@@ -11,6 +11,12 @@ public record CheckedFile(FileStore store, FileRef ref) {
     private static final int BLOCK_BYTES = 1024;
     private static final int CONTENT_BYTES = BLOCK_BYTES - Integer.BYTES;
 
+    /** A longer read gets a buffer of its own, so that no thread keeps much memory. */
+    private static final int KEPT_BYTES = 128 << 10;
+
+    /** Where a thread checks blocks. Unlike new memory, it is in the processor's cache. */
+    private static final ThreadLocal<ByteWriter> BLOCKS = ThreadLocal.withInitial(() -> new ByteWriter(0));
+
     public long length() {
         return ref.sizeBytes() - Math.ceilDiv(ref.sizeBytes(), BLOCK_BYTES) * Integer.BYTES;
     }
@@ -30,13 +36,14 @@ public record CheckedFile(FileStore store, FileRef ref) {
         }
         long block = position / CONTENT_BYTES;
         long end = Math.min(ref.sizeBytes(), Math.ceilDiv(position + length, CONTENT_BYTES) * BLOCK_BYTES);
-        byte[] stored = new byte[Math.toIntExact(end - block * BLOCK_BYTES)];
-        store.read(ref.name(), block * BLOCK_BYTES, stored, 0, stored.length);
+        int storedBytes = Math.toIntExact(end - block * BLOCK_BYTES);
+        byte[] stored = bufferFor(storedBytes);
+        store.read(ref.name(), block * BLOCK_BYTES, stored, 0, storedBytes);
         ByteBuffer checksums = ByteBuffer.wrap(stored);
         int skip = (int) (position % CONTENT_BYTES);
         int copied = 0;
-        for (int at = 0; at < stored.length; at += BLOCK_BYTES, block++) {
-            int content = Math.min(BLOCK_BYTES, stored.length - at) - Integer.BYTES;
+        for (int at = 0; at < storedBytes; at += BLOCK_BYTES, block++) {
+            int content = Math.min(BLOCK_BYTES, storedBytes - at) - Integer.BYTES;
             if (checksum(stored, at, content, block) != checksums.getInt(at + content)) {
                 throw new DamagedFileException(ref.name(), "block " + block + " fails its checksum");
             }
@@ -45,6 +52,16 @@ public record CheckedFile(FileStore store, FileRef ref) {
             copied += wanted;
             skip = 0;
         }
+    }
+
+    private static byte[] bufferFor(int storedBytes) {
+        if (storedBytes > KEPT_BYTES) {
+            return new byte[storedBytes];
+        }
+        ByteWriter kept = BLOCKS.get();
+        kept.truncate(0);
+        kept.extend(storedBytes);
+        return kept.array();
     }
 
     private static int checksum(byte[] bytes, int offset, int length, long block) {

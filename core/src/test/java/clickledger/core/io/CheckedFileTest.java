@@ -16,7 +16,7 @@ class CheckedFileTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 1019, 1020, 1021, 2040, 50_000})
+    @ValueSource(ints = {0, 1, 1019, 1020, 1021, 2040, 50_000, 400_000})
     void readsAnyRange(int length) {
         byte[] content = new byte[length];
         random.nextBytes(content);

@@ -161,8 +161,11 @@ final class PackedRun implements SortedRun {
     PackedRun copyTo(FileStore store, String name) {
         CheckedFile source = file.file();
         try (CheckedFile.Writer copy = new CheckedFile.Writer(store, name)) {
+            byte[] piece = new byte[(int) Math.min(COPY_BYTES, source.length())];
             while (copy.position() < source.length()) {
-                copy.write(source.read(copy.position(), (int) Math.min(COPY_BYTES, source.length() - copy.position())));
+                int length = (int) Math.min(piece.length, source.length() - copy.position());
+                source.read(copy.position(), piece, 0, length);
+                copy.write(piece, 0, length);
             }
             PackedRun copied = new PackedRun(new CheckedFile(store, copy.finish()), summary);
             copied.fingerprint = fingerprint;

@@ -4,6 +4,7 @@ import clickledger.core.io.ByteReader;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /** Reads what {@link TableWriter} wrote. A seek reads one index and one block; a scan reads further ahead as it goes. */
 final class TableCursor implements RowCursor {
@@ -21,10 +22,11 @@ final class TableCursor implements RowCursor {
     private ByteReader reader = new ByteReader(NOTHING);
     private boolean onRow;
 
-    /** Blocks of the present page that were read together, from {@link #bufferStart} within it. */
+    /** Blocks of the present page that were read together, from {@link #bufferStart} to {@link #bufferEnd} within it. */
     private byte[] buffer = NOTHING;
 
     private long bufferStart;
+    private long bufferEnd;
     private int blocksAhead = 1;
 
     TableCursor(CheckedFile file, KeyIndex pages) {
@@ -85,16 +87,18 @@ final class TableCursor implements RowCursor {
         blocks = new KeyIndex(file.read(pages.position(page), pages.length(page)));
         pageStart = pages.position(page) - endOf(blocks.size() - 1);
         block = -1;
-        buffer = NOTHING;
-        bufferStart = 0;
+        bufferEnd = 0;
     }
 
     private void openBlock(int number) {
         block = number;
-        if (endOf(block) > bufferStart + buffer.length) {
+        if (endOf(block) > bufferEnd) {
             int last = Math.min(block + blocksAhead, blocks.size()) - 1;
             bufferStart = blocks.position(block);
-            buffer = file.read(pageStart + bufferStart, (int) (endOf(last) - bufferStart));
+            int length = (int) (endOf(last) - bufferStart);
+            buffer = ByteArrays.grow(buffer, length, 0);
+            file.read(pageStart + bufferStart, buffer, 0, length);
+            bufferEnd = endOf(last);
             blocksAhead = Math.min(MAX_BLOCKS_AHEAD, blocksAhead * 2);
         }
         reader = new ByteReader(

@@ -4,7 +4,6 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MergeHeap;
 import clickledger.core.io.MergeTiers;
 import com.dynatrace.hash4j.hashing.Hasher64;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +53,6 @@ record RunMerge(List<VerdictRun> inputs) {
 
     /** A run's scan, on its item. Of equal ids, that of the newest run comes first. */
     private static final class Source {
-        static final Comparator<Source> ORDER = Comparator.<Source, Item>comparing(source -> source.item, Item.ORDER)
-                .thenComparingInt(source -> source.age);
-
         final Iterator<Item> rest;
         final int age;
         Item item;
@@ -67,6 +63,11 @@ record RunMerge(List<VerdictRun> inputs) {
             item = items.next();
         }
 
+        int compareTo(Source other) {
+            int order = Item.ORDER.compare(item, other.item);
+            return order != 0 ? order : Integer.compare(age, other.age);
+        }
+
         boolean advance() {
             boolean more = rest.hasNext();
             item = more ? rest.next() : item;
@@ -75,7 +76,7 @@ record RunMerge(List<VerdictRun> inputs) {
     }
 
     private static final class Merged implements Iterator<Item> {
-        private final MergeHeap<Source> heap = new MergeHeap<>(Source.ORDER);
+        private final MergeHeap<Source> heap = new MergeHeap<>(Source::compareTo);
 
         Merged(List<Iterator<Item>> oldestFirst) {
             for (int i = 0; i < oldestFirst.size(); i++) {

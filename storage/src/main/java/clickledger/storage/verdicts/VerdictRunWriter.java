@@ -11,6 +11,9 @@ final class VerdictRunWriter {
     static final int VERSION = 1;
     static final int WAITING_BYTES = Integer.BYTES + Long.BYTES;
 
+    /** A merge may have more waiting ids than fit in memory. Past this many, a second pass finds them again. */
+    static final int MAX_HELD_WAITING = 1 << 17;
+
     private VerdictRunWriter() {}
 
     /**
@@ -31,7 +34,8 @@ final class VerdictRunWriter {
             FileStore files, String name, RunInfo.Span span, Iterable<Item> items, long mostItems) {
         int buckets = Buckets.countFor(mostItems);
         ByteBuffer directory = ByteBuffer.allocate(Buckets.directoryBytes(buckets));
-        boolean anyWaiting = false;
+        ByteWriter heldWaiting = new ByteWriter(0);
+        int waiting = 0;
         ByteWriter row = new ByteWriter(256);
         long count = 0;
         int started = 0;
@@ -47,30 +51,37 @@ final class VerdictRunWriter {
                 row.truncate(0);
                 item.write(row);
                 out.write(row.array(), 0, row.size());
-                anyWaiting |= isWaiting(item, span);
+                if (isWaiting(item, span) && ++waiting <= MAX_HELD_WAITING) {
+                    heldWaiting.write(waitOf(item), 0, WAITING_BYTES);
+                }
             }
             long directoryAt = out.position();
             for (; started <= buckets; started++) {
                 directory.putLong(started * Buckets.SLOT_BYTES, directoryAt);
             }
             out.write(directory.array());
-            int waiting = anyWaiting ? writeWaiting(out, span, items) : 0;
+            if (waiting <= MAX_HELD_WAITING) {
+                out.write(heldWaiting.array(), 0, heldWaiting.size());
+            } else {
+                writeWaiting(out, span, items);
+            }
             return new RunInfo(out.finish(), span, count, buckets, directoryAt, waiting);
         }
     }
 
-    /** A second pass, since a merge may have more of them than fit in memory. */
-    private static int writeWaiting(CheckedFile.Writer out, RunInfo.Span span, Iterable<Item> items) {
-        ByteBuffer pair = ByteBuffer.allocate(WAITING_BYTES);
-        int count = 0;
+    private static void writeWaiting(CheckedFile.Writer out, RunInfo.Span span, Iterable<Item> items) {
         for (Item item : items) {
             if (isWaiting(item, span)) {
-                pair.putInt(0, WaitingIds.fingerprint(item.hash())).putLong(Integer.BYTES, item.waitingSinceMs());
-                out.write(pair.array());
-                count++;
+                out.write(waitOf(item));
             }
         }
-        return count;
+    }
+
+    private static byte[] waitOf(Item item) {
+        return ByteBuffer.allocate(WAITING_BYTES)
+                .putInt(WaitingIds.fingerprint(item.hash()))
+                .putLong(item.waitingSinceMs())
+                .array();
     }
 
     private static boolean isWaiting(Item item, RunInfo.Span span) {
