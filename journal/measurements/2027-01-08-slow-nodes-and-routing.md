@@ -19,7 +19,11 @@ The logged rounds of that run, and of an overload with 900,000/s and no fault, w
 
 Judging the longest round trips as they are condemned a sound node. With three pauses off, one round of about 1,200 was bad. The rule also demands 150 ms, a lost packet's time, for slack. Real loss on full cores was not run.
 
-With the new rule the node was avoided, and led nothing, after 4.0 s. The p99 of each five seconds was then 227, 82 and 984 ms. The nodes were cold and every core was full, and in the last stretch sound nodes lost leads too. So that run shows the verdict, and no good tail.
+| with the new rule | avoided, and leading nothing, after | writes p99, ms | reads p99 |
+|---|---|---|---|
+| Slow disk, primed nodes. It was 651 and 1,428, and with no fault 46 and 51 | 3.7 s | 46 | 48 |
+| Slow disk, cold nodes. In the last 5 s sound nodes lost leads too, which was not traced | 4.0 s | 797 | 259 |
+| 900,000/s offered, and no fault | nobody was | | |
 
 ## Two slow nodes and a dead one
 
