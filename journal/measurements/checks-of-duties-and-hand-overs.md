@@ -51,7 +51,9 @@ Three trial runs don't count, since the rig itself failed in them. In one, a pau
 In seed 6, eight clicks were answered `too_old`, though the archive shows that their shard had rightly rejected them as `in_future`. Four of five nodes had just restarted, and the manual clock was leaping by two hours.
 
 By reading the code: a node with an old map has a write cut again for parent and child, and `WritePart` joins their answers under the later stamp. The gateway chose the code by comparing the event time with that stamp, and not by the shard's status.
-The two stamps must differ by over 5 minutes for that. The distance in `detail`, and the advice on a void that finds no click, are also worked out from the later stamp.
+The two stamps must differ by over 5 minutes for that.
+
+The status now decides, and `UntimelyClickTest` holds that. No run was made after this fix. The distance in `detail`, and the answer to a void that finds no click, are still worked out from the later stamp.
 
 ## Writes with no answer within 5 s
 

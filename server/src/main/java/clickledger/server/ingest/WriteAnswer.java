@@ -152,9 +152,10 @@ public record WriteAnswer(
             return new ItemResult(index, Status.REJECTED, Code.INVALID, detail);
         }
 
-        static ItemResult untimely(int index, long eventTimeMs, long stampMs) {
+        /** The status decides, since a write that was cut for two shards has only the later of their stamps. */
+        static ItemResult untimely(int index, ItemStatus status, long eventTimeMs, long stampMs) {
             String distance = inWords(Duration.ofMillis(Math.abs(stampMs - eventTimeMs)));
-            return eventTimeMs < stampMs
+            return status == ItemStatus.TOO_OLD
                     ? new ItemResult(
                             index,
                             Status.REJECTED,
