@@ -5,7 +5,6 @@ import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
-import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.io.FileStore;
@@ -14,6 +13,7 @@ import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Span;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -67,8 +67,9 @@ final class DroppedHistory {
                     IntStream.range(0, disk.list(path).size()).forEach(this::addRecords);
                 case DropFolders.UNLISTED ->
                     files.addFirst(() -> {
-                        throw new UnreadableException(
-                                "the list of its archive files", "they can only be imported by hand");
+                        throw new Refusal(
+                                Refusal.Code.UNAVAILABLE,
+                                "the list of its archive files is damaged: they can only be imported by hand");
                     });
                 default -> {}
             }

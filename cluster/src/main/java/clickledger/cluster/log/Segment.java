@@ -167,6 +167,10 @@ final class Segment {
     int verify() throws IOException {
         boolean mayChange = inProgress;
         int expected = syncedRecords;
+        if (expected == 0 && !mayChange) {
+            // The start did without this file. Failing the log for it would only repeat that start.
+            return 0;
+        }
         try {
             byte[] file = read(0, Integer.MAX_VALUE);
             byte[] records = isInSectors ? Sectors.strip(file, number, 0) : file;
