@@ -14,8 +14,8 @@ describes the product as it is. "The trials" are small programs that timed singl
 | Billing | [The archive](decisions/archive.md) · [Old folders](decisions/2027-01-06-old-folders.md) · [A shard at five years](measurements/2027-01-06-aged.md) · [One copy of the rows](decisions/one-copy.md) · [The recount](decisions/recount.md) · [Sealing](decisions/sealing.md) · [Checking the archive](decisions/2027-01-06-checked-archive.md) · [The recount's limits](decisions/2027-01-06-recount-limits.md) · [Cheap old voids](decisions/2027-01-06-old-voids.md) · [What the seal vouches for](decisions/2027-01-06-seal-format-2.md) · [Exports](decisions/2027-01-06-exports.md) · [Finding a revision's clicks](decisions/explaining.md) · [The console](decisions/console.md) · [A redraw keeps presses and the focus, and five smaller faults of the console](decisions/console-redraws.md) · [Credits](decisions/credits.md) · [A cheaper seal](decisions/cheaper-seal.md) |
 | Staying up | [A Raft core of our own](decisions/consensus.md) · [The replication library that it replaced](decisions/replication-library.md) · [A log of our own](decisions/raft-log.md) · [Disk identity](decisions/disk-identity.md) · [Cluster time](decisions/2027-01-06-cluster-time.md) · [Changing the nodes](decisions/membership.md) · [Backup](decisions/backup.md) · [A backup as one moment](decisions/2027-01-06-backup-moment.md) · [A nightly backup after five years](decisions/2027-01-06-old-backups.md) · [Retention](decisions/retention.md) · [Scrubbing and moving five years of files](decisions/2027-01-06-scrubbing.md) · [Sharing a cold folder](decisions/2027-01-06-cold-folder.md) · [Following the deployment guide](decisions/deployment.md) · [A node without /tmp](decisions/2027-01-06-native-libraries.md) · [Preventing forks](decisions/preventing-forks.md) · [Rows of a lost history are set aside, and an operator sends them again](decisions/set-aside.md) · [Founding is a command that the admin folder remembers](decisions/founding-is-a-command.md) · [A replica's life is a state machine](decisions/replica-life.md) · [One owner for a replica's files](decisions/file-set.md) · [Backups read their old files, and a restore goes on without one](decisions/scrubbing-backups.md) · [Recycled logs](decisions/recycled-logs.md) · [Slow nodes](decisions/slow-nodes.md) · [Backups in a bucket](decisions/backups-in-a-bucket.md) |
 | Changing | [The layout](decisions/2027-01-06-layout.md) · [Named formats](decisions/2027-01-06-named-formats.md) · [Logged rolls](decisions/2027-01-06-logged-rolls.md) · [Upgrades without a stop](decisions/2027-01-06-rolling-upgrades.md) · [Format version 1 is read, and never served](decisions/format-1-is-only-read.md) · [The map of shards is data](decisions/shard-map.md) · [The hand-over](decisions/hand-over.md) |
-| Checking | [The promises, checked after the fork rules](measurements/checks-after-the-fork-rules.md) · [The simulation](decisions/simulation.md) · [Checking the Raft core](decisions/2027-01-06-consensus-checks.md) · [Mutation testing](measurements/2027-01-06-mutation-testing.md) · [The fault tests](decisions/fault-tests.md) · [The load generator and the client](decisions/load-generator.md) · [CI in ten minutes](decisions/parallel-ci.md) |
-| Speed | [The baseline](measurements/baseline.md) · [Step by step](measurements/speed.md) · [The click path](decisions/click-path-speed.md) · [The leader decides](decisions/leader-decides.md) · [Id lookups](decisions/2027-01-06-id-lookups.md) · [Parquet a page at a time](decisions/2027-01-06-parquet-pages.md) · [Sums, verdicts and the ledger's passes](decisions/2027-01-06-sums.md) · [The JVM](decisions/jvm.md) · [Scale](measurements/scale.md) · [The figures of 0.2.0](measurements/release-0.2.0-figures.md) · [Replicas that only store](decisions/storing-replicas.md) · [The disk's roofline](measurements/disk-roofline.md) |
+| Checking | [The promises, checked after the fork rules](measurements/checks-after-the-fork-rules.md) · [The simulation](decisions/simulation.md) · [Checking the Raft core](decisions/2027-01-06-consensus-checks.md) · [Mutation testing](measurements/2027-01-06-mutation-testing.md) · [The fault tests](decisions/fault-tests.md) · [The load generator and the client](decisions/load-generator.md) · [CI in ten minutes](decisions/parallel-ci.md) · [Duties and hand-overs](measurements/checks-of-duties-and-hand-overs.md) · [Slow nodes and routing](measurements/2027-01-08-slow-nodes-and-routing.md) |
+| Speed | [The baseline](measurements/baseline.md) · [Step by step](measurements/speed.md) · [The click path](decisions/click-path-speed.md) · [The leader decides](decisions/leader-decides.md) · [Id lookups](decisions/2027-01-06-id-lookups.md) · [Parquet a page at a time](decisions/2027-01-06-parquet-pages.md) · [Sums, verdicts and the ledger's passes](decisions/2027-01-06-sums.md) · [The JVM](decisions/jvm.md) · [Scale](measurements/scale.md) · [The figures of 0.2.0](measurements/release-0.2.0-figures.md) · [Replicas that only store](decisions/storing-replicas.md) · [The disk's roofline](measurements/disk-roofline.md) · [Where the CPU goes](decisions/where-the-cpu-goes.md) · [After the new loops](measurements/after-the-new-loops.md) |
 
 [experiments/](experiments/) has the scripts behind some of the figures, and designs that were built and lost. None of it is part
 of the build.

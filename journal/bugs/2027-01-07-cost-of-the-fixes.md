@@ -27,7 +27,7 @@ first two runs of 62b83da, so no difference can be read from these. Saturation, 
 
 ## For release 0.3.0
 
-Every run below was exact. [The manual's table](../../docs/benchmarks.md#release-030) is against 62b83da: of e6fa8e59 on a quiet host, and of a38a3a5f at 250,000 a second. The rest of a38a3a5f's series, in which the host disturbed three runs:
+Every run below was exact. [The table](../measurements/after-the-new-loops.md#030-against-format-version-1) is against 62b83da: of e6fa8e59 on a quiet host, and of a38a3a5f at 250,000 a second. The rest of a38a3a5f's series, in which the host disturbed three runs:
 
 | offered | | 62b83da | a38a3a5f |
 |---|---|---|---|
