@@ -53,7 +53,7 @@ In seed 6, eight clicks were answered `too_old`, though the archive shows that t
 By reading the code: a node with an old map has a write cut again for parent and child, and `WritePart` joins their answers under the later stamp. The gateway chose the code by comparing the event time with that stamp, and not by the shard's status.
 The two stamps must differ by over 5 minutes for that.
 
-The status now decides, and `UntimelyClickTest` holds that. No run was made after this fix. The distance in `detail`, and the answer to a void that finds no click, are still worked out from the later stamp.
+The status now decides, and `UntimelyClickTest` holds that. Each item also keeps the stamp of its own shard, for the distance in `detail` and the answer to a void that finds no click (`CutWriteTest`). Those stamps stay on the node that asked, so no message changed. No run was made after these fixes.
 
 ## Writes with no answer within 5 s
 

@@ -6,6 +6,7 @@ import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.SaveCheckpoint;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -112,6 +113,10 @@ final class FormatSamples {
     }
 
     private boolean has(AnnotatedElement part) {
+        if (part instanceof RecordComponent component
+                && component.getAccessor().isAnnotationPresent(JsonIgnore.class)) {
+            return false;
+        }
         Since since = part.getAnnotation(Since.class);
         return since == null || since.value() <= version;
     }

@@ -3,14 +3,19 @@ package clickledger.core.clicks;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.model.ItemStatus;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What became of stored attempts or verdicts. They all have the same stamp.
+ * What became of stored attempts or verdicts.
  *
+ * @param stampMs that of all items, if one shard stored them
  * @param statuses one {@link ItemStatus#code} for each item, in the request's order
+ * @param itemStampsMs each item's, if the write was {@link WritePart cut again}. Only the node that asked sets them, so they are never sent.
  */
 @Format("click.stored")
-public record Stored(long stampMs, byte[] statuses) implements Packed {
+public record Stored(
+        long stampMs, byte[] statuses, @JsonIgnore long @Nullable [] itemStampsMs) implements Packed {
     /** For the sender of an item that is {@link ItemStatus#EARLY}. */
     public static final String WHY_EARLY =
             "an event_time is over 5 min ahead of the cluster time, which is behind the machines' clocks;"
@@ -22,6 +27,10 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
     /** In place of a status. Only the node that asked sets it, so it is never sent. */
     private static final byte IN_DOUBT = -1;
 
+    public Stored(long stampMs, byte[] statuses) {
+        this(stampMs, statuses, null);
+    }
+
     Stored(Packed.In in) {
         this(in.fields().readSigned(), in.readBytes());
     }
@@ -30,6 +39,11 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
     public void pack(Packed.Out out) {
         out.fields().writeSigned(stampMs);
         out.writeBytes(statuses);
+    }
+
+    /** The stamp by which that item's shard judged it. */
+    public long stampMs(int index) {
+        return itemStampsMs == null ? stampMs : itemStampsMs[index];
     }
 
     /** An item in doubt is {@link ItemStatus#EARLY}: it is too early to tell, and it must be sent again. */
@@ -51,6 +65,6 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
                 default -> {}
             }
         }
-        return new Stored(stampMs, held);
+        return new Stored(stampMs, held, itemStampsMs);
     }
 }

@@ -35,7 +35,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                 .toList();
     }
 
-    /** Gives the whole write's answer, with the latest stamp. A refusal is {@code UNKNOWN} if any part may be stored. */
+    /** Gives the whole write's answer. A refusal is {@code UNKNOWN} if any part may be stored. */
     public static CompletableFuture<Stored> sendAll(List<WritePart> parts, Shards shards, long timeoutMs) {
         List<CompletableFuture<Stored>> answers = parts.stream()
                 .map(part -> shards.callLeader(part.shard(), part.write(), timeoutMs))
@@ -94,13 +94,15 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
     private static Stored join(List<WritePart> parts, List<Stored> answers) {
         byte[] statuses =
                 new byte[parts.stream().mapToInt(part -> part.places().size()).sum()];
+        long[] stampsMs = new long[statuses.length];
         for (int part = 0; part < parts.size(); part++) {
             List<Integer> places = parts.get(part).places();
             for (int item = 0; item < places.size(); item++) {
                 statuses[places.get(item)] = answers.get(part).statuses()[item];
+                stampsMs[places.get(item)] = answers.get(part).stampMs(item);
             }
         }
-        return new Stored(answers.stream().mapToLong(Stored::stampMs).max().orElseThrow(), statuses);
+        return new Stored(answers.stream().mapToLong(Stored::stampMs).max().orElseThrow(), statuses, stampsMs);
     }
 
     private static boolean isNotStored(CompletableFuture<Stored> answer) {

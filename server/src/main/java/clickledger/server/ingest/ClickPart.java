@@ -79,7 +79,8 @@ final class ClickPart extends Part {
                     rowsRead += row.nextRun(first + item - rowsRead);
                 }
                 rowsRead += row.nextRun(1);
-                results.add(ItemResult.untimely(indexOf(item), status, row.eventTimeMs(), stored.stampMs()));
+                results.add(
+                        ItemResult.untimely(indexOf(item), status, row.eventTimeMs(), stored.stampMs(first + item)));
             } else if (status == ItemStatus.EARLY) {
                 // An earlier try, whose answer was lost, may have stored it.
                 results.add(ItemResult.retry(

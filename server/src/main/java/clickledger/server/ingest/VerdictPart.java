@@ -69,7 +69,7 @@ final class VerdictPart extends Part {
                 results.add(ItemResult.retry(
                         indexOf(item), new Refusal(Refusal.Code.UNKNOWN, stored.whyEarly(first + item))));
             } else if (status != ItemStatus.ACCEPTED) {
-                results.add(ItemResult.stored(indexOf(item), status, verdicts.get(item), stored.stampMs()));
+                results.add(ItemResult.stored(indexOf(item), status, verdicts.get(item), stored.stampMs(first + item)));
             }
         }
     }

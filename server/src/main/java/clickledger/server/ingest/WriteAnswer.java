@@ -152,7 +152,6 @@ public record WriteAnswer(
             return new ItemResult(index, Status.REJECTED, Code.INVALID, detail);
         }
 
-        /** The status decides, since a write that was cut for two shards has only the later of their stamps. */
         static ItemResult untimely(int index, ItemStatus status, long eventTimeMs, long stampMs) {
             String distance = inWords(Duration.ofMillis(Math.abs(stampMs - eventTimeMs)));
             return status == ItemStatus.TOO_OLD
