@@ -324,6 +324,34 @@ class PhysicalLogTest {
         }
     }
 
+    /** The lost file held a truncation, so it seems to reach past the checkpoint. */
+    @Test
+    void theScrubberPassesOverAFileThatTheStartDidWithoutAndNoOther() throws IOException {
+        TestLog first = open();
+        first.append(0, command(1, 10), command(1, 11), command(1, 12), command(1, 13), command(1, 14));
+        first.close();
+        TestLog second = open();
+        second.append(1, command(2, 21));
+        second.close();
+        TestLog third = open();
+        third.append(2, command(2, 22), command(2, 23));
+        third.close();
+        disk.makeUnreadable("log/log_2");
+        assertThatThrownBy(this::open).isInstanceOf(UnreadableException.class);
+
+        TestLog log = open(new Base(2, 2, VOTERS));
+        log.append(4, command(2, 24));
+        Runnable scrub = () -> log.loop.await(log.log.scrub(_ -> CompletableFuture.completedFuture(Done.DONE)));
+        scrub.run();
+
+        assertThat(log.failure).isNull();
+        assertThat(log.stored.entries().stream().map(TestLog::describe)).containsExactly(describe(command(2, 23)));
+        disk.makeUnreadable("log/log_3");
+        assertThatThrownBy(scrub::run)
+                .hasCauseInstanceOf(UnreadableException.class)
+                .hasMessageContaining("log_3");
+    }
+
     @Test
     void theScrubberAndAReaderBothFailALogThatRotsWhileItRuns() throws IOException {
         TestLog scrubbed = filled();
