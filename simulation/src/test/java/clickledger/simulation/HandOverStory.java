@@ -93,7 +93,7 @@ final class HandOverStory {
         script.operator.want(1);
         script.await(
                 "the founders are logged",
-                () -> !script.world.roster().growthOrNone().founders().isEmpty());
+                () -> script.world.roster().growthOrNone().hasFounded(CHILD));
         for (Node node : script.world.nodes()) {
             node.expectDamage();
             node.dataDisk().makeUnreadable(CHILD + "/log/raft-meta");

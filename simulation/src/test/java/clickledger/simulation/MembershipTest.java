@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.cluster.members.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
@@ -216,7 +217,7 @@ class MembershipTest {
             await(() -> world.agreesOnRoster() && world.groups().stream().allMatch(Group::isPlaced));
         }
         Roster before = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
-        int[] pair = deadAndDrained(before);
+        int[] pair = deadAndDrained(new Planner(world.spec(), _ -> List.of()), before);
         world.node(pair[0]).crash();
         scheduler.runFor(5000);
         Roster after = inspector.ask(ShardId.CONTROL, new RosterChange.Assign(pair[1], Roster.Duty.DRAINED));
@@ -334,9 +335,9 @@ class MembershipTest {
     }
 
     /** Two nodes, such that the first shard to move onto the dead one comes before a shard that has it already, and must move too. */
-    private static int[] deadAndDrained(Roster before) {
+    private static int[] deadAndDrained(Planner planner, Roster before) {
         for (int drained = 1; drained <= 5; drained++) {
-            Roster after = new RosterChange.Assign(drained, Roster.Duty.DRAINED).applyTo(before);
+            Roster after = planner.apply(new RosterChange.Assign(drained, Roster.Duty.DRAINED), before);
             for (int dead = 1; dead <= 5; dead++) {
                 int first = movesOnto(dead, before, after).indexOf(true);
                 for (int i = first + 1; first >= 0 && i < after.targets().size(); i++) {

@@ -1,5 +1,6 @@
 package clickledger.cli.local;
 
+import clickledger.cli.node.NodeAddress;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.ConfigException;
@@ -174,14 +175,10 @@ public final class LocalCluster {
         return new LocalNode(id, folder);
     }
 
-    /** The lowest place in the cluster's range of ports that no node has. */
-    public int freeSlot() {
+    /** The lowest places in the cluster's range of ports that no node has. */
+    public List<Integer> freeSlots(int count) {
         List<String> taken = urls();
-        int slot = 1;
-        while (taken.contains(memberInSlot(slot).url())) {
-            slot++;
-        }
-        return slot;
+        return Stream.iterate(1, slot -> slot + 1).filter(slot -> !taken.contains(memberInSlot(slot).url())).limit(count).toList();
     }
 
     /** The addresses of a node in that place. */

@@ -1,5 +1,6 @@
 package clickledger.cli.members;
 
+import clickledger.cluster.members.RosterChange;
 import static clickledger.cli.members.NodeProgress.text;
 
 import clickledger.cli.api.ClusterOptions;
@@ -44,28 +45,68 @@ final class Enlisting {
         new Settings(machine.settings, Setting.OF_NODE);
     }
 
-    void add(@Nullable NodeAddress address) throws IOException {
-        if (AdminFolder.isOne(directory)) {
-            if (address == null) {
-                throw new ConfigException("name the new node's host");
+    /** @param count of a local cluster's new nodes */
+    void add(List<NodeAddress> addresses, @Nullable Integer count, @Nullable Integer shards) throws IOException {
+        if (!AdminFolder.isOne(directory)) {
+            if (!addresses.isEmpty()) {
+                throw new ConfigException("a local cluster chooses its nodes' addresses itself");
             }
-            requireFree(address);
-            enlist(NodeProgress.PATH, address, 0);
+            addLocally(count == null ? 1 : count, shards);
             return;
         }
-        requireNo(address);
+        if (addresses.isEmpty() || count != null) {
+            throw new ConfigException("name the new node's host" + (count == null ? "" : "; --count is for local clusters"));
+        }
+        List<Member> planned = addresses.stream().map(address -> address.member(0)).toList();
+        if (planned.stream().map(Member::url).distinct().count() < planned.size()) {
+            throw new ConfigException("two nodes have the same host and port");
+        }
+        addresses.forEach(this::requireFree);
+        Path out = machine.newFolder();
+        AdminFolder admin = new AdminFolder(directory);
+        for (NodeAddress address : addresses) {
+            rehearse(admin, address, out, machine.settings);
+        }
+        JsonNode nodes = register(addresses.stream().map(address -> fields(address.member(0), address.zone())).toList(), admin.lastNodeId(), shards);
+        for (NodeAddress address : addresses) {
+            Path folder = addresses.size() == 1 ? out : out.resolve("node-" + idAt(nodes, address.member(0).url()));
+            write(nodes, address, folder, machine.settings);
+        }
+    }
+
+    private void addLocally(int count, @Nullable Integer shards) throws IOException {
+        if (count < 1 || count > RosterChange.AddAll.MAX_NODES) {
+ throw new ConfigException("--count must be from 1 to " + RosterChange.AddAll.MAX_NODES);
+}
         LocalCluster cluster = LocalCluster.open(directory);
-        int slot = cluster.freeSlot();
-        Member planned = cluster.memberInSlot(slot);
+        List<Integer> slots = cluster.freeSlots(count);
         int lastId = cluster.nodes().stream().mapToInt(LocalNode::id).max().orElse(0);
-        JsonNode nodes = NodeChange.post(
-                client,
-                NodeProgress.PATH,
-                Map.of("peer_address", planned.peerAddress(), "url", planned.url(), "after_id", lastId));
-        LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
-        RosterCopy.write(node.configDir(), addresses(nodes));
-        SeenTokens.forget(new LocalDisk(node.configDir()));
-        node.start(Launch.PLAIN);
+        JsonNode nodes = register(slots.stream().map(slot -> fields(cluster.memberInSlot(slot), null)).toList(), lastId, shards);
+        for (int slot : slots) {
+            LocalNode node = cluster.addNode(idAt(nodes, cluster.memberInSlot(slot).url()), slot, machine.settings);
+            RosterCopy.write(node.configDir(), addresses(nodes));
+            SeenTokens.forget(new LocalDisk(node.configDir()));
+            node.start(Launch.PLAIN);
+        }
+    }
+
+    /** A single node goes by the route that the last release has too. */
+    private JsonNode register(List<Map<String, Object>> nodes, int afterId, @Nullable Integer shards) {
+        boolean isSingle = nodes.size() == 1 && shards == null;
+        Map<String, Object> request = new HashMap<>(isSingle ? nodes.getFirst() : Map.of("nodes", nodes));
+        request.put("after_id", afterId);
+        if (shards != null) {
+            request.put("click_shards", shards);
+        }
+        return NodeChange.post(client, NodeProgress.PATH + (isSingle ? "" : "/add"), request);
+    }
+
+    private static Map<String, Object> fields(Member planned, @Nullable String zone) {
+        Map<String, Object> fields = new HashMap<>(Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+        if (zone != null) {
+            fields.put("zone", zone);
+        }
+        return fields;
     }
 
     void replace(int id, @Nullable NodeAddress address) throws IOException {
@@ -133,24 +174,17 @@ final class Enlisting {
 
     private void enlist(String path, NodeAddress address, int generation) throws IOException {
         Path out = machine.newFolder();
-        Member planned = address.member(0);
-        Map<String, Object> request =
-                new HashMap<>(Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
-        if (address.zone() != null) {
-            request.put("zone", address.zone());
-        }
+        Map<String, Object> request = fields(address.member(0), address.zone());
+        request.put("generation", generation);
         Map<String, String> settings = new HashMap<>(machine.settings);
-        if (generation > 0) {
-            request.put("generation", generation);
-            settings.put(Setting.NODE_GENERATION.name(), Integer.toString(generation));
-        }
+        settings.put(Setting.NODE_GENERATION.name(), Integer.toString(generation));
+        rehearse(new AdminFolder(directory), address, out, settings);
+        write(NodeChange.post(client, path, request), address, out, settings);
+    }
+
+    private void write(JsonNode nodes, NodeAddress address, Path out, Map<String, String> settings) throws IOException {
         AdminFolder admin = new AdminFolder(directory);
-        if (generation == 0) {
-            request.put("after_id", admin.lastNodeId());
-        }
-        rehearse(admin, address, out, settings);
-        JsonNode nodes = NodeChange.post(client, path, request);
-        int id = idAt(nodes, planned.url());
+        int id = idAt(nodes, address.member(0).url());
         admin.noteNodeId(id);
         admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));
@@ -158,12 +192,6 @@ final class Enlisting {
         admin.writeUrls(addresses(nodes).members());
         common.output.progress(
                 "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());
-    }
-
-    private static void requireNo(@Nullable NodeAddress address) {
-        if (address != null) {
-            throw new ConfigException("a local cluster chooses its nodes' addresses itself");
-        }
     }
 
     private static int idAt(JsonNode nodes, String url) {

@@ -1,5 +1,6 @@
 package clickledger.cli.members;
 
+import java.util.List;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.node.NodeAddress;
@@ -39,7 +40,7 @@ public final class NodesCommand {
 
     /** The options of a command that sets up a machine. */
     static final class Machine {
-        @Option(names = "--out", paramLabel = "DIR", description = "A new folder for the node's configuration.")
+        @Option(names = "--out", paramLabel = "DIR", description = "A new folder for the node's configuration. Several nodes get a folder node-ID each in it.")
         @Nullable
         Path out;
 
@@ -70,19 +71,25 @@ public final class NodesCommand {
         Enlisting.forgetRemoved(common.cluster, run(common, _ -> {}));
     }
 
-    @Command(name = "add", description = "Add a node and write its configuration. A local cluster starts it too.")
+    @Command(name = "add", description = "Add nodes and write their configuration. A local cluster starts them too.")
     void add(
             @Parameters(
-                            arity = "0..1",
+                            arity = "0..*",
                             paramLabel = NodeAddress.FORM,
                             converter = NodeAddress.Converter.class,
                             description = NodeAddress.DESCRIPTION)
                     @Nullable
-                    NodeAddress address,
+                    List<NodeAddress> addresses,
+            @Option(names = "--count", paramLabel = "N", description = "How many nodes a local cluster adds (1).") @Nullable Integer count,
+            @Option(names = "--shards", paramLabel = "N", description = "Also raise the click shards to N, in the same plan.") @Nullable Integer shards,
             @Mixin Machine machine,
             @Mixin Common common)
             throws IOException {
-        run(common, client -> new Enlisting(client, common, machine).add(address));
+        run(common, client -> {
+            JsonNode before = client.get(NodeProgress.PATH);
+            new Enlisting(client, common, machine).add(addresses == null ? List.of() : addresses, count, shards);
+            Gains.between(before, client.get(NodeProgress.PATH)).forEach(line -> common.output.progress("%s", line));
+        });
     }
 
     @Command(name = "replace", description = "Give the id and replicas of a node that is down for good to a new one.")

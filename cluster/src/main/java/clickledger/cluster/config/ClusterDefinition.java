@@ -95,7 +95,7 @@ public record ClusterDefinition(
                 currency.getCurrencyCode(),
                 currency.getDefaultFractionDigits(),
                 shards,
-                shards,
+                settings.find(Setting.LEDGER_SHARDS).orElse(shards),
                 settings.get(Setting.SALTING),
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));

@@ -29,6 +29,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
             new Setting<>("billing.currency", "USD", "an ISO 4217 code such as USD", SettingText::currency);
     public static final Setting<Salting> SALTING = choice("salting", "hot", Salting.class);
     public static final Setting<Integer> SHARDS = number("shards", "", 1, Partitions.COUNT);
+    public static final Setting<Integer> LEDGER_SHARDS = number("ledger.shards", "", 1, Partitions.COUNT);
     public static final Setting<Integer> REPLICAS = number("replicas", "", 1, Tolerance.MAX_REPLICAS);
     public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
     public static final Setting<Purpose> PURPOSE = choice("purpose", "production", Purpose.class);
@@ -69,7 +70,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
 
     /** Fixed when the cluster is created. */
     public static final List<Setting<?>> OF_CLUSTER =
-            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS, PURPOSE);
+            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, LEDGER_SHARDS, REPLICAS, SEGMENT_ROWS, PURPOSE);
 
     /** Read from {@code node.properties} at each start. */
     public static final List<Setting<?>> OF_NODE = List.of(

@@ -32,7 +32,11 @@ public final class DiskSpace {
 
     /** Whether it would still be well above the reserve with so much more on it. It waits for the disk. */
     public boolean canSpare(long bytes) {
-        return disk.freeBytes() - bytes >= reserveBytes + reserveBytes / 5;
+        return bytes <= spareBytes();
+    }
+
+    long spareBytes() {
+        return disk.freeBytes() - reserveBytes - reserveBytes / 5;
     }
 
     /** It takes a tenth more to recover, so that trimming a log doesn't flip the answer back and forth. */

@@ -1,5 +1,8 @@
 package clickledger.cluster.files;
 
+import java.util.concurrent.CompletableFuture;
+import clickledger.core.io.FileRef;
+import java.util.Map;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
@@ -10,9 +13,10 @@ import clickledger.cluster.net.Transport;
  *
  * @param copyPace holds repairs and copies of checkpoints to {@code copy.rate}
  * @param scrubPace holds the scrubbers to {@code scrub.rate}
+ * @param inheriting the files that new click shards are fetching, each with the folder that it goes to. Only for the node's loop
  */
 public record FileServices(
-        NodeLoop loop, Transport transport, Peers peers, DiskSpace space, Pacer copyPace, Pacer scrubPace) {
+        NodeLoop loop, Transport transport, Peers peers, DiskSpace space, Pacer copyPace, Pacer scrubPace, Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {
     int self() {
         return transport.self();
     }

@@ -1,5 +1,10 @@
 package clickledger.cluster.files;
 
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import clickledger.core.model.Partitions;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.archive.ArchiveNames;
@@ -28,7 +33,7 @@ public final class Inheritance {
     private final ShardFolder folder;
 
     /** Apart from the replica's, whose next start must not rely on what was seen here. */
-    private final FileSet seen;
+    private FileSet seen;
 
     private final boolean readsThrough;
 
@@ -52,15 +57,48 @@ public final class Inheritance {
 
     /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
     public CompletableFuture<Done> take(ShardId parent, List<FileRef> listed, boolean urgent) {
-        FileCopier parents = new FileCopier(own.services(), new ShardFolder(folder.disk(), parent), store, own.pace());
+        return run.inFolder(() -> setParent(parent, urgent)
+                .thenCompose(_ -> run.loop.blocking(() -> kinHere(parent)))
+                .thenCompose(kin -> walk(kin, listed, urgent)));
+    }
+
+    /** As {@link ReplicaContext#disinherit}. */
+    public CompletableFuture<Done> drop() {
+        return run.inFolder(() -> setParent(null, false));
+    }
+
+    private CompletableFuture<Done> setParent(@Nullable ShardId parent, boolean hasFenced) {
+        FileSet known = seen;
+        // A failure may leave any of the files deleted.
+        seen = new FileSet(folder);
+        return run.loop.blocking(() -> new ParentMark(folder).set(parent, hasFenced, store)).thenApply(deleted -> {
+            seen = deleted ? seen : known;
+            return Done.DONE;
+        });
+    }
+
+    /** The parent's folder, and then those of the node's other click shards, which may be siblings. */
+    private List<ShardFolder> kinHere(ShardId parent) throws IOException {
+        List<ShardFolder> kin = new ArrayList<>(List.of(new ShardFolder(folder.disk(), parent)));
+        List<String> names = folder.disk().list("");
+        IntStream.range(0, Partitions.COUNT)
+                .mapToObj(ShardId::click)
+                .filter(shard -> names.contains(shard.toString()) && !shard.equals(folder.shard()) && !shard.equals(parent))
+                .map(shard -> new ShardFolder(folder.disk(), shard))
+                                .forEach(kin::add);
+        return kin;
+    }
+
+    private CompletableFuture<Done> walk(List<ShardFolder> kin, List<FileRef> listed, boolean urgent) {
+        FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, own.pace());
         FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, own.pace()));
         walk.isCopying = true;
-        return run.inFolder(() -> walk.walk(listed, this::isTrusted, named -> fetch(parents, named.file(), urgent)))
+        return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named.file(), urgent))
                 .thenApply(done -> {
                     if (!walk.lost.isEmpty()) {
                         throw new Refusal(
                                 Refusal.Code.NOT_FOUND,
-                                "no replica of " + parent + " gives "
+                                "no replica of " + kin.getFirst().shard() + " gives "
                                         + walk.lostFiles().getFirst().name());
                     }
                     return done;
@@ -110,8 +148,23 @@ public final class Inheritance {
         return known == null ? !readsThrough && !CheckpointPart.isPart(file) : known.equals(file);
     }
 
-    private CompletableFuture<Boolean> fetch(FileCopier parents, FileRef file, boolean urgent) {
-        return link(parents.folder(), file)
+    /** Siblings warm side by side, so one that finds another fetching a file waits for that, unless clicks wait for it. */
+    private CompletableFuture<Boolean> fetch(FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
+        Map<FileRef, CompletableFuture<ShardFolder>> underWay = own.services().inheriting();
+        CompletableFuture<ShardFolder> bySibling = urgent ? null : underWay.get(file);
+        if (bySibling != null) {
+            return bySibling.thenCompose(sibling -> linkOrCopy(parents, List.of(sibling), file, false));
+        }
+        CompletableFuture<ShardFolder> ended = new CompletableFuture<>();
+        underWay.put(file, ended);
+        return linkOrCopy(parents, kin, file, urgent).whenComplete((_, _) -> {
+            var _ = underWay.remove(file, ended);
+            ended.complete(folder);
+        });
+    }
+
+    private CompletableFuture<Boolean> linkOrCopy(FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
+        return link(kin, file)
                 .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : copy(parents, file, urgent))
                 .thenCompose(here -> run.loop.blocking(() -> {
                     if (here && ArchiveNames.segmentOf(file.name()).isPresent()) {
@@ -121,12 +174,15 @@ public final class Inheritance {
                 }));
     }
 
-    /** Where this node has the parent too, the child's file takes no room. */
-    private CompletableFuture<Boolean> link(ShardFolder parents, FileRef file) {
-        return new FileCheck(run.loop, parents, own.pace())
+    /** Where this node has the parent or a sibling too, the child's file takes no room. */
+    private CompletableFuture<Boolean> link(List<ShardFolder> kin, FileRef file) {
+        if (kin.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return new FileCheck(run.loop, kin.getFirst(), own.pace())
                 .isIntact(file)
-                .thenCompose(intact ->
-                        run.loop.blocking(() -> intact && store.link(file.name(), parents.pathOf(file.name()))));
+                .thenCompose(intact -> run.loop.blocking(() -> intact && store.link(file.name(), kin.getFirst().pathOf(file.name()))))
+                .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : link(kin.subList(1, kin.size()), file));
     }
 
     private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {

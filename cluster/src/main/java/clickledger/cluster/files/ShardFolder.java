@@ -366,6 +366,7 @@ public final class ShardFolder {
         disk.delete(shard + "/scrubbed");
         new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));
+        disk.delete(new ParentMark(this).path());
         if (disk.list(shard.toString()).stream().allMatch(name -> name.endsWith(".draft"))) {
             disk.delete(shard.toString());
         }

@@ -151,6 +151,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public CompletableFuture<Done> disinherit() {
+        return instance.loop.adopt(Steps.done().thenComposeAsync(_ -> instance.upkeep.inheritance().drop(), services.loop()));
+    }
+
+    @Override
     public CompletableFuture<Done> skipToCheckpoint(long index) {
         return instance.loop.adopt(Steps.done()
                 .thenComposeAsync(_ -> instance.upkeep.inheritance().isOvertaken(index), services.loop())

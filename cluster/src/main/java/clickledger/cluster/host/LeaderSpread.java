@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import java.util.EnumMap;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
 import clickledger.core.replica.Compute;
@@ -12,8 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes home to
- * the node that creation chose and widens none. So moves always come to an end. A node that is avoided gives all its leads
+ * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes
+ * {@link Homes home} and widens none. So moves always come to an end. A node that is avoided gives all its leads
  * at once to those that aren't, and gets none. It runs on the node's loop.
  */
 final class LeaderSpread {
@@ -35,6 +37,7 @@ final class LeaderSpread {
 
     private final Map<ShardId, Passing> passing = new HashMap<>();
     private final Map<Move, Made> moves = new HashMap<>();
+    private final Map<ShardId.Kind, Homes> homesByKind = new EnumMap<>(ShardId.Kind.class);
     private final HostServices services;
     private long nextLookMs;
     private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
@@ -108,7 +111,17 @@ final class LeaderSpread {
     }
 
     private boolean isHome(ShardId shard, MemberId peer) {
-        return services.placement().nodes(shard).indexOf(peer.node()) == 0;
+        Map<ShardId, List<Integer>> voters = new HashMap<>();
+        for (Peers.NodeView node : services.peers().nodes()) {
+            for (ReplicaReport replica : node.replicas()) {
+                if (replica.shard().kind() == shard.kind() && !replica.voters().isEmpty() && (replica.leading() || !voters.containsKey(replica.shard()))) {
+                    voters.put(replica.shard(), replica.voters());
+                }
+            }
+        }
+        return homesByKind
+                .compute(shard.kind(), (_, known) -> known != null && known.areFor(voters) ? known : new Homes(voters, services.placement()::nodes))
+                .isHome(shard, peer.node());
     }
 
     private boolean isPassing(ShardId shard) {

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.files.DiskUse;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
@@ -128,7 +129,7 @@ public final class RaftHost implements ReplicaHost {
                         peers,
                         space,
                         new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
-                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE))),
+                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)), new HashMap<>()),
                 new HashMap<>());
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
@@ -239,6 +240,8 @@ public final class RaftHost implements ReplicaHost {
         });
         services.transport()
                 .serve(FoundGroup.class, (_, found) -> CompletableFuture.supplyAsync(() -> found(found), loop));
+        services.transport().serve(DiskUse.Read.class, (_, _) -> loop.blocking(() ->
+                DiskUse.of(services.space(), keepers.values().stream().map(keeper -> keeper.folder).toList())));
         services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
     }
 

@@ -1,5 +1,6 @@
 package clickledger.cluster.members;
 
+import java.util.Objects;
 import clickledger.cluster.group.FoundGroup;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
@@ -21,28 +22,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The control leader's work of adding click shards, one at a time: it plans, founds the child's group, has a {@link HandOverDriver}
- * take the shards through their steps, and logs the new map. It keeps no state that a new leader would miss.
+ * The control leader's work of adding click shards. A {@link Nursery} founds and warms all of them together. Then, one at a time, it
+ * plans, has a {@link HandOverDriver} take two shards through their steps, and logs the new map. It keeps no state that a new leader
+ * would miss.
  */
 final class Grower {
     private static final Logger LOG = LoggerFactory.getLogger(Grower.class);
     private static final long PAUSE_MS = 200;
-    private static final long TIMEOUT_MS = 2000;
 
     private final ControlContext control;
     private final ReplicaContext context;
     private final Supplier<Roster> rosters;
+    private final Planner planner;
     private TermScope term;
+    private Nursery nursery;
     private HandOverDriver driver;
     private boolean running;
     private @Nullable String problem;
 
-    Grower(ControlContext control, Supplier<Roster> rosters) {
+    Grower(ControlContext control, Planner planner, Supplier<Roster> rosters) {
         this.control = control;
+        this.planner = planner;
         this.rosters = rosters;
         context = control.replica();
         term = new TermScope(context.loop());
         term.end();
+        nursery = new Nursery(control, term, rosters);
         driver = new HandOverDriver(context, term);
     }
 
@@ -52,12 +57,14 @@ final class Grower {
         if (leading) {
             term = new TermScope(context.loop());
             driver = new HandOverDriver(context, term);
+            nursery = new Nursery(control, term, rosters);
             wake();
         }
     }
 
     /** Call it when the roster has changed. */
     void wake() {
+        nursery.wake();
         if (!running && !term.hasEnded() && hasWork(rosters.get())) {
             running = true;
             term.execute(this::round);
@@ -70,7 +77,7 @@ final class Grower {
 
     private boolean hasWork(Roster roster) {
         Growth growth = roster.growthOrNone();
-        return growth.plan() != null || !growth.founders().isEmpty() || wantsMore(roster);
+        return growth.plan() != null || wantsMore(roster);
     }
 
     private boolean wantsMore(Roster roster) {
@@ -100,72 +107,32 @@ final class Grower {
         Growth growth = roster.growthOrNone();
         Growth.Plan plan = growth.plan();
         ShardMap map = roster.shardMap(context.spec());
-        ShardId child = map.nextClickShard();
-        if (context.shards().votingNodes(child).isEmpty()) {
-            growth.founders().forEach(founder -> Futures.mayBeRefused(found(founder.node(), child, growth.founders())));
-        }
         if (plan == null) {
-            return wantsMore(roster) ? plan(growth, map) : CompletableFuture.completedFuture(Done.DONE);
-        }
-        if (growth.founders().isEmpty()) {
-            // No fence is sent before the founders are logged, so the parent need not be asked.
             return wantsMore(roster)
-                    ? gatherFounders(roster, child)
-                    : change(
-                            growth,
-                            now -> now.with(
-                                    growth.calledOff(),
-                                    now.targets().stream()
-                                            .filter(target -> !target.shard().equals(child))
-                                            .toList()));
+                    ? change(null, now -> now.planning(Growth.Plan.toward(now.wantedShards(), map, now.lastPlan() + 1)))
+                    : CompletableFuture.completedFuture(Done.DONE);
+        }
+        if (!growth.hasFounded(plan.child())) {
+            if (wantsMore(roster)) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, plan.child() + " needs all of nodes " + roster.nodesOf(plan.child()) + " to start");
+            }
+            // No fence is sent before the founders are logged, so the parent need not be asked.
+            return change(plan, Growth::calledOff);
         }
         return driver.drive(plan, map, wantsMore(roster)).thenCompose(birth -> {
             birth.ifPresent(
                     born -> LOG.info("{} has taken over part of the click ids of {}", born.child(), born.parent()));
-            Growth next = birth.map(born -> growth.finishedWith(map.with(List.of(born))))
-                    .orElseGet(growth::calledOff);
-            return change(growth, now -> now.with(next, now.targets()));
+            return change(plan, now -> birth.map(born -> now.finishedWith(map.with(List.of(born)))).orElseGet(now::calledOff));
         });
     }
 
-    /** The group of a plan that was called off is used again. Its parent is the same, since the map is. */
-    private CompletableFuture<Object> plan(Growth growth, ShardMap map) {
-        Growth.Plan plan = Growth.Plan.toward(growth.wantedShards(), map, growth.lastPlan() + 1);
-        return change(growth, now -> {
-            List<Roster.Target> targets = new ArrayList<>(now.targets());
-            if (growth.founders().isEmpty()) {
-                targets.add(new Roster.Target(plan.child(), List.of()));
-            }
-            return now.with(
-                    growth.planning(plan),
-                    Rebalancing.plan(
-                            targets, Holders.after(now, now.seats(), now.replicas()), now.replicas(), Set.of()));
-        });
-    }
-
-    /** All its nodes must answer, as when a cluster is founded, so that the group can lose a minority from the start. */
-    private CompletableFuture<Object> gatherFounders(Roster roster, ShardId child) {
-        Growth growth = roster.growthOrNone();
-        List<Integer> nodes = roster.targets().stream()
-                .filter(target -> target.shard().equals(child))
-                .findAny()
-                .orElseThrow()
-                .nodes();
-        return Futures.each(nodes, node -> found(node, child, List.of()))
-                .thenCompose(voters -> change(growth, now -> now.with(growth.foundedBy(voters), now.targets())));
-    }
-
-    private CompletableFuture<MemberId> found(int node, ShardId child, List<MemberId> voters) {
-        return context.shards()
-                .callNode(node, new FoundGroup(child, voters), TIMEOUT_MS)
-                .thenApply(FoundGroup.Founder::member);
-    }
-
-    /** Only if the growth is still as the step found it, so that a plan and its founders are logged once. */
-    private CompletableFuture<Object> change(Growth found, UnaryOperator<Roster> next) {
+    /** Only if the plan is still the one that the step found, so that each begins and ends once. */
+    private CompletableFuture<Object> change(Growth.@Nullable Plan found, UnaryOperator<Growth> change) {
         Roster now = rosters.get();
-        return now.growthOrNone().equals(found)
-                ? control.propose(next.apply(now))
-                : CompletableFuture.completedFuture(Done.DONE);
+        if (!Objects.equals(now.growthOrNone().plan(), found)) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        Roster next = now.with(change.apply(now.growthOrNone()));
+        return control.propose(next.placed(planner.targetsOf(next)));
     }
 }

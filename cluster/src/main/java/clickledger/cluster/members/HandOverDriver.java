@@ -62,8 +62,7 @@ final class HandOverDriver {
                         return CompletableFuture.completedFuture(known);
                     }
                     return isWanted
-                            ? ask(ShardId.CONTROL, new GetNextSeal())
-                                    .thenCompose(next -> warmAndFence(plan, map, new DropInherited(next.period())))
+                            ? tooOld().thenCompose(tooOld -> warmAndFence(plan, map, tooOld))
                             : ask(plan.parent(), new HandOver.CallOff(plan.number()));
                 })
                 .thenCompose(decided -> {
@@ -73,6 +72,22 @@ final class HandOverDriver {
                             ? CompletableFuture.completedFuture(birth)
                             : finish(birth.get(), map).thenApply(_ -> birth);
                 });
+    }
+
+    /** Has each child begin to copy its parent's latest checkpoint. It doesn't wait for long, and forces none. */
+    CompletableFuture<?> warm(List<Growth.Plan> plans) {
+        if (plans.isEmpty()) {
+            return Steps.done();
+        }
+        List<ShardId> parents = plans.stream().map(Growth.Plan::parent).distinct().toList();
+        return tooOld().thenCompose(tooOld -> Futures.each(parents, parent -> anyCheckpoint(parent, _ -> true).thenCompose(stored -> {
+            HandOver.Warm warm = new HandOver.Warm(parent, Seed.forecast(context.spec(), stored.orElseThrow(), tooOld));
+            return Futures.each(plans.stream().filter(plan -> plan.parent().equals(parent)).toList(), plan -> ask(plan.child(), warm));
+        })));
+    }
+
+    private CompletableFuture<DropInherited> tooOld() {
+        return ask(ShardId.CONTROL, new GetNextSeal()).thenApply(next -> new DropInherited(next.period()));
     }
 
     /** Only a child whose parent has lost its history knows more than that. One that can't answer must not keep its plan from being called off. */

@@ -12,8 +12,8 @@ import java.util.List;
 final class Holders {
     private Holders() {}
 
-    /** Those of the roster that follows this one. Throws a {@link Refusal} if too few nodes would be active. */
-    static List<Member> after(Roster roster, List<Seat> seats, int replicas) {
+    /** Throws a {@link Refusal} if too few nodes would be active in the roster that follows this one. */
+    static void requireEnough(Roster roster, List<Seat> seats, int replicas) {
         long active = count(seats, Duty.ACTIVE);
         long lacking = Math.max(0, replicas - active);
         boolean isDrain = active < count(roster.seats(), Duty.ACTIVE)
@@ -31,10 +31,14 @@ final class Holders {
                     "a majority of the " + replicas + " replicas must be on active nodes, but there would be " + active
                             + "; first add or resume a node");
         }
+    }
+
+    /** Those of the roster that follows this one. */
+    static List<Member> after(Roster roster, List<Seat> seats, int replicas) {
         List<Seat> keeping = seats.stream()
                 .filter(seat -> seat.duty() == Duty.DRAINED)
                 .sorted(Comparator.comparingLong(seat -> -replicasOn(seat, roster)))
-                .limit(lacking)
+                .limit(Math.max(0, replicas - count(seats, Duty.ACTIVE)))
                 .toList();
         return seats.stream()
                 .filter(seat -> seat.duty() == Duty.ACTIVE || keeping.contains(seat))

@@ -1,5 +1,6 @@
 package clickledger.cluster.members;
 
+import java.util.HashMap;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ShardId;
@@ -11,10 +12,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Works out new targets from the old with few moves. In order of importance: a shard's replicas lie in as many zones
- * as possible, each kind of shard is even over the nodes, and so are all together. Each move improves one of these and
- * harms no earlier one, so the search ends. When nodes are resumed, only they take replicas for the sake of the last, since a drain
- * is mostly called off because the others lack room.
+ * Works out new targets from the old with few moves. In order of importance: a shard's replicas lie in as many zones as possible, a
+ * replica goes to a node that has room for it, each kind of shard is even over the nodes, a new click shard lies with its parent or
+ * siblings, whose files it shares, and all kinds together are even. Each move improves zones or evenness and harms nothing earlier, so
+ * the search ends. When nodes are resumed, only they take replicas for the sake of the last, since a drain is mostly called off because
+ * the others lack room.
  */
 final class Rebalancing {
     private static final int KINDS = ShardId.Kind.values().length;
@@ -22,27 +24,33 @@ final class Rebalancing {
     private final Map<Integer, Load> loads = new LinkedHashMap<>();
 
     private final Set<Integer> resumed;
+    private final Room room;
+    private final Map<ShardId, ShardId> families = new HashMap<>();
 
     private static final class Load {
         final Member member;
         final int[] byKind = new int[KINDS];
+        final Map<ShardId, Integer> byFamily = new HashMap<>();
         int total;
+        long freeBytes;
 
-        Load(Member member) {
+        Load(Member member, long capacityBytes) {
             this.member = member;
+            freeBytes = capacityBytes;
         }
     }
 
-    private Rebalancing(List<Member> active, Set<Integer> resumed) {
+    Rebalancing(List<Member> active, Set<Integer> resumed, Room room, List<Growth.Plan> forecast) {
         this.resumed = resumed;
-        active.forEach(member -> loads.put(member.id(), new Load(member)));
+        this.room = room;
+        active.forEach(member -> loads.put(member.id(), new Load(member, room.capacityBytes(member.id()))));
+        forecast.forEach(plan -> families.put(plan.child(), familyOf(plan.parent())));
     }
 
-    static List<Target> plan(List<Target> old, List<Member> active, int replicas, Set<Integer> resumed) {
-        Rebalancing plan = new Rebalancing(active, resumed);
-        List<Group> groups = old.stream().map(plan::keep).toList();
+    List<Target> plan(List<Target> old, int replicas) {
+        List<Group> groups = old.stream().map(this::keep).toList();
         groups.forEach(group -> group.resize(replicas));
-        for (int leastGap = active.size(); leastGap > 0; leastGap /= 2) {
+        for (int leastGap = loads.size(); leastGap > 0; leastGap /= 2) {
             // The widest gaps close first, so that no replica is moved twice.
             int gap = leastGap;
             while (groups.stream().filter(group -> group.improve(gap)).count() > 0) {
@@ -50,6 +58,11 @@ final class Rebalancing {
             }
         }
         return groups.stream().map(Group::target).toList();
+    }
+
+    /** The shard whose files it has, or will have. */
+    private ShardId familyOf(ShardId shard) {
+        return families.getOrDefault(shard, shard);
     }
 
     private boolean isResumed(Load load) {
@@ -66,6 +79,8 @@ final class Rebalancing {
 
     private final class Group {
         private final ShardId shard;
+        private final ShardId family;
+        private final long bytes;
         private final List<Load> held = new ArrayList<>();
         private final Comparator<Load> byStrain = Comparator.comparingLong(this::othersInZone)
                 .thenComparingInt(this::ofKind)
@@ -73,6 +88,8 @@ final class Rebalancing {
 
         Group(ShardId shard) {
             this.shard = shard;
+            family = familyOf(shard);
+            bytes = room.bytesOf(family);
         }
 
         void resize(int replicas) {
@@ -90,6 +107,8 @@ final class Rebalancing {
                 remove(from);
                 Load to = leastStrained();
                 boolean better = byStrain.compare(to, from) < 0
+ && (othersInZone(to) < othersInZone(from) || !lacksRoom(to))
+ && (othersInZone(to) < othersInZone(from) || ofKind(to) < ofKind(from) || hasKin(to) || !hasKin(from))
                         && ((gap == 1 && (resumed.isEmpty() || isResumed(to)))
                                 || othersInZone(to) < othersInZone(from)
                                 || ofKind(from) - ofKind(to) >= gap);
@@ -103,6 +122,8 @@ final class Rebalancing {
 
         void add(Load load) {
             held.add(load);
+            load.freeBytes -= hasKin(load) ? 0 : bytes;
+            load.byFamily.merge(family, 1, Integer::sum);
             load.byKind[kind()]++;
             load.total++;
         }
@@ -114,6 +135,8 @@ final class Rebalancing {
 
         private void remove(Load load) {
             held.remove(load);
+            load.byFamily.merge(family, -1, Integer::sum);
+            load.freeBytes += hasKin(load) ? 0 : bytes;
             load.byKind[kind()]--;
             load.total--;
         }
@@ -122,10 +145,18 @@ final class Rebalancing {
             return loads.values().stream()
                     .filter(load -> !held.contains(load))
                     .min(Comparator.comparingLong(this::othersInZone)
-                            .thenComparingInt(this::ofKind)
+                            .thenComparing(this::lacksRoom).thenComparingInt(this::ofKind).thenComparing(load -> !hasKin(load))
                             .thenComparing(load -> !isResumed(load))
                             .thenComparing(byStrain))
                     .orElseThrow();
+        }
+
+        private boolean hasKin(Load load) {
+            return load.byFamily.getOrDefault(family, 0) > 0;
+        }
+
+        private boolean lacksRoom(Load load) {
+            return load.freeBytes < (hasKin(load) ? 0 : bytes);
         }
 
         private long othersInZone(Load load) {

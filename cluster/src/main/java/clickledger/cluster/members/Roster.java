@@ -96,8 +96,12 @@ public record Roster(
     }
 
     /** The next version. */
-    Roster with(Growth other, List<Target> placed) {
-        return new Roster(version + 1, replicas, lastId, seats, placed, formatVersion, sizing, other);
+    Roster with(Growth other) {
+        return new Roster(version + 1, replicas, lastId, seats, targets, formatVersion, sizing, other);
+    }
+
+    Roster placed(List<Target> other) {
+        return new Roster(version, replicas, lastId, seats, other, formatVersion, sizing, growth);
     }
 
     public List<Member> members() {
@@ -129,7 +133,7 @@ public record Roster(
                     return voters.isEmpty() ? target : new Target(target.shard(), voters);
                 })
                 .toList();
-        return new Roster(version, replicas, lastId, seats, placed, formatVersion, sizing, growth);
+        return placed(placed);
     }
 
     /** The nodes that are active in those seats, and drained or leaving in these. */
@@ -164,6 +168,11 @@ public record Roster(
                                 .map(target -> votersByLeader.apply(target.shard()))
                                 .allMatch(voters ->
                                         voters.stream().filter(nodes::contains).count() > voters.size() / 2));
+    }
+
+    /** Where the shard ought to be. */
+    public List<Integer> nodesOf(ShardId shard) {
+        return targets.stream().filter(target -> target.shard().equals(shard)).findAny().map(Target::nodes).orElse(List.of());
     }
 
     public Optional<Seat> find(int node) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator asks of the control shard's leader. Each is answered with the roster that results. */
 public sealed interface RosterChange extends Request<Roster> {
-    /** Gives the same roster if the change has been made already, or throws a {@link Refusal}. */
+    /** Gives the same roster if the change has been made already, or throws a {@link Refusal}. The targets are left to the {@link Planner}. */
     Roster applyTo(Roster roster);
 
     /** Changes nothing, and so reads the roster. */
@@ -68,17 +68,36 @@ public sealed interface RosterChange extends Request<Roster> {
 
         @Override
         public Roster applyTo(Roster roster) {
-            if (Roster.active(roster.seats()).stream().anyMatch(member -> member.equals(member(member.id())))) {
-                return roster;
-            }
-            Seat seat = new Seat(member(Math.max(roster.lastId(), afterId) + 1), Duty.ACTIVE);
-            return reseat(
-                    roster,
-                    Stream.concat(roster.seats().stream(), Stream.of(seat)).toList());
+            return new AddAll(List.of(this), null).applyTo(roster);
         }
 
         private Member member(int id) {
             return new Member(id, peerAddress, url, zone == null ? Member.ownZone(id) : zone);
+        }
+    }
+
+    /**
+     * Adds all these nodes, or none. Only the end is judged.
+     *
+     * @param clickShards to grow to in the same plan, or null
+     */
+    @Format(value = "roster.add-all", since = 3)
+    record AddAll(List<Add> nodes, @Nullable Integer clickShards) implements RosterChange {
+ public static final int MAX_NODES = 100;
+
+        @Override
+        public Roster applyTo(Roster roster) {
+            List<Seat> seats = new ArrayList<>(roster.seats());
+            int id = roster.lastId();
+            for (Add node : nodes) {
+                if (Roster.active(roster.seats()).stream().noneMatch(member -> member.equals(node.member(member.id())))) {
+                    id = Math.max(id, node.afterId()) + 1;
+                    seats.add(new Seat(node.member(id), Duty.ACTIVE));
+                }
+            }
+            Roster grown = seats.equals(roster.seats()) ? roster : reseat(roster, seats);
+            Roster next = clickShards == null ? grown : new WantClickShards(clickShards).applyTo(grown);
+            return next.equals(roster) ? roster : next.withVersion(roster.version() + 1);
         }
     }
 
@@ -162,7 +181,7 @@ public sealed interface RosterChange extends Request<Roster> {
             Growth growth = roster.growthOrNone();
             return shards == growth.wantedShards()
                     ? roster
-                    : roster.with(growth.wanting(Math.min(shards, Partitions.COUNT)), roster.targets());
+                    : roster.with(growth.wanting(Math.min(shards, Partitions.COUNT)));
         }
     }
 
@@ -227,14 +246,14 @@ public sealed interface RosterChange extends Request<Roster> {
         if (seats.stream().map(seat -> seat.member().peerAddress()).distinct().count() < seats.size()) {
             throw new Refusal(Refusal.Code.CONFLICT, "another node has that address");
         }
-        List<Member> holders = Holders.after(roster, seats, replicas);
+        Holders.requireEnough(roster, seats, replicas);
         int lastId = Math.max(roster.lastId(), seats.getLast().member().id());
         return new Roster(
                 roster.version() + 1,
                 replicas,
                 lastId,
                 seats,
-                Rebalancing.plan(roster.targets(), holders, replicas, roster.resumedBy(seats)),
+                roster.targets(),
                 roster.formatVersion(),
                 sizing,
                 roster.growth());

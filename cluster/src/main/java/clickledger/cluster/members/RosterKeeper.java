@@ -24,6 +24,7 @@ public final class RosterKeeper implements Concern {
     private final ControlContext control;
     private final Mover mover;
     private final Grower grower;
+    private final Planner planner;
     private final boolean chosenAtCreation;
     private Roster roster;
 
@@ -41,7 +42,8 @@ public final class RosterKeeper implements Concern {
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
         lastChange = roster.version();
-        grower = new Grower(control, () -> roster);
+        planner = new Planner(control.replica().spec(), shard -> control.replica().shards().votingNodes(shard));
+        grower = new Grower(control, planner, () -> roster);
         mover = new Mover(
                 control.replica(),
                 () -> roster,
@@ -77,7 +79,8 @@ public final class RosterKeeper implements Concern {
                 ? control.replica()
                         .readBarrier()
                         .thenCompose(_ -> catchUpFor(change))
-                        .thenCompose(_ -> make(renewed(change)))
+                        .thenCompose(_ -> roomFor(renewed(change)))
+.thenCompose(room -> make(renewed(change), room))
                 : null;
     }
 
@@ -144,18 +147,15 @@ public final class RosterKeeper implements Concern {
                 : change;
     }
 
-    /** What takes a change back is planned from where the replicas are, so that it keeps no move that waits for room. */
-    private Roster plan(RosterChange change) {
+    private CompletableFuture<Room> roomFor(RosterChange change) {
         Roster before = roster.withFirstSizing(chosenAtCreation);
-        Roster next = change.applyTo(before);
-        return next.replicas() < before.replicas()
-                        || !before.resumedBy(next.seats()).isEmpty()
-                ? change.applyTo(before.asPlaced(control.replica().shards()::votingNodes))
-                : next;
+        return Planner.needsPlan(before, change.applyTo(before))
+                ? Room.ask(control.replica().shards(), roster)
+                : CompletableFuture.completedFuture(Room.UNKNOWN);
     }
 
-    private CompletableFuture<Roster> make(RosterChange change) {
-        Roster next = plan(change);
+    private CompletableFuture<Roster> make(RosterChange change, Room room) {
+        Roster next = planner.apply(change, roster.withFirstSizing(chosenAtCreation), room);
         if (next.version() == roster.version()) {
             return CompletableFuture.completedFuture(roster);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import clickledger.cluster.members.Plans;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.Sizing;
@@ -86,7 +87,7 @@ class MinorityTest {
     }
 
     private static Roster add(Roster roster, String zone) {
-        return new RosterChange.Add("host" + (roster.lastId() + 1) + ":1", "", zone).applyTo(roster);
+        return Plans.make(new RosterChange.Add("host" + (roster.lastId() + 1) + ":1", "", zone), roster);
     }
 
     private static String survives(Roster roster) {

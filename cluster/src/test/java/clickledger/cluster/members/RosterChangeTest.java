@@ -22,7 +22,7 @@ class RosterChangeTest {
         Roster roster = founded(3);
         for (int id = 4; id <= 9; id++) {
             Roster before = roster;
-            roster = add(id).applyTo(roster);
+            roster = Plans.make(add(id), roster);
             assertThat(moves(before, roster)).isLessThanOrEqualTo(Math.ceilDiv(21, id) + 1);
         }
         assertThat(clickReplicasByNode(roster))
@@ -30,81 +30,81 @@ class RosterChangeTest {
                 .allSatisfy((_, held) -> assertThat(held).isOne());
         assertNoZoneHoldsAMajority(roster);
 
-        roster = new RosterChange.SetReplicas(5).applyTo(roster);
+        roster = Plans.make(new RosterChange.SetReplicas(5), roster);
         assertThat(clickReplicasByNode(roster))
                 .hasSize(9)
                 .allSatisfy((_, held) -> assertThat(held).isBetween(1L, 2L));
         assertNoZoneHoldsAMajority(roster);
 
-        roster = new RosterChange.SetReplicas(3).applyTo(roster);
+        roster = Plans.make(new RosterChange.SetReplicas(3), roster);
         for (int id = 1; id <= 6; id++) {
-            roster = new RosterChange.Assign(id, Duty.LEAVING).applyTo(roster);
+            roster = Plans.make(new RosterChange.Assign(id, Duty.LEAVING), roster);
         }
         assertThat(roster.targets()).allMatch(target -> target.nodes().equals(List.of(7, 8, 9)));
     }
 
     @Test
     void aHundredNodesLoseOnlyTheReplicasOfTheOneThatLeaves() {
-        Roster roster = add(100).applyTo(founded(99));
-        Roster drained = new RosterChange.Assign(7, Duty.DRAINED).applyTo(roster);
+        Roster roster = Plans.make(add(100), founded(99));
+        Roster drained = Plans.make(new RosterChange.Assign(7, Duty.DRAINED), roster);
         assertThat(moves(roster, drained)).isBetween(9L, 14L);
         assertNoZoneHoldsAMajority(drained);
     }
 
     @Test
     void aRepeatedChangeChangesNothingAndAnIdIsNeverReused() {
-        Roster four = add(4).applyTo(founded(3));
-        assertThat(add(4).applyTo(four)).isEqualTo(four);
-        Roster leaving = new RosterChange.Assign(4, Duty.LEAVING).applyTo(four);
-        assertThat(new RosterChange.Dismiss(four.version()).applyTo(leaving)).isEqualTo(leaving);
-        Roster three = new RosterChange.Dismiss(leaving.version()).applyTo(leaving);
-        assertThat(new RosterChange.Assign(4, Duty.LEAVING).applyTo(three)).isEqualTo(three);
-        assertThat(add(4).applyTo(three).members()).extracting(Member::id).containsExactly(1, 2, 3, 5);
+        Roster four = Plans.make(add(4), founded(3));
+        assertThat(Plans.make(add(4), four)).isEqualTo(four);
+        Roster leaving = Plans.make(new RosterChange.Assign(4, Duty.LEAVING), four);
+        assertThat(Plans.make(new RosterChange.Dismiss(four.version()), leaving)).isEqualTo(leaving);
+        Roster three = Plans.make(new RosterChange.Dismiss(leaving.version()), leaving);
+        assertThat(Plans.make(new RosterChange.Assign(4, Duty.LEAVING), three)).isEqualTo(three);
+        assertThat(Plans.make(add(4), three).members()).extracting(Member::id).containsExactly(1, 2, 3, 5);
     }
 
     @Test
     void addingTheAddressOfADrainedOrLeavingNodeIsNoRepeat() {
         for (Duty duty : new Duty[] {Duty.DRAINED, Duty.LEAVING}) {
-            Roster idle = new RosterChange.Assign(4, duty).applyTo(add(4).applyTo(founded(3)));
-            assertThatThrownBy(() -> add(4).applyTo(idle)).hasMessageContaining("another node has that address");
+            Roster idle = Plans.make(new RosterChange.Assign(4, duty), Plans.make(add(4), founded(3)));
+            assertThatThrownBy(() -> Plans.make(add(4), idle)).hasMessageContaining("another node has that address");
         }
     }
 
     @Test
     void aDrainedNodeKeepsItsReplicasUntilAnotherCanTakeThem() {
-        Roster drained = new RosterChange.Assign(1, Duty.DRAINED).applyTo(founded(3));
+        Roster drained = Plans.make(new RosterChange.Assign(1, Duty.DRAINED), founded(3));
         assertThat(drained.targets())
                 .allSatisfy(target -> assertThat(target.nodes()).containsExactly(1, 2, 3));
-        assertThatThrownBy(() -> new RosterChange.Assign(2, Duty.DRAINED).applyTo(drained))
+        assertThatThrownBy(() -> Plans.make(new RosterChange.Assign(2, Duty.DRAINED), drained))
                 .hasMessageContaining("a majority of the 3 replicas must be on active nodes");
-        assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.LEAVING).applyTo(drained))
+        assertThatThrownBy(() -> Plans.make(new RosterChange.Assign(1, Duty.LEAVING), drained))
                 .hasMessageContaining("3 replicas need as many active nodes");
 
-        Roster grown = add(4).applyTo(drained);
+        Roster grown = Plans.make(add(4), drained);
         assertThat(grown.targets())
                 .allSatisfy(target -> assertThat(target.nodes()).containsExactly(2, 3, 4));
-        assertThat(new RosterChange.Assign(3, Duty.DRAINED).applyTo(grown).targets())
+        assertThat(Plans.make(new RosterChange.Assign(3, Duty.DRAINED), grown).targets())
                 .isEqualTo(grown.targets());
     }
 
     @Test
     void refusesToLeaveTooFewNodesOrToShareAnAddress() {
-        assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.LEAVING).applyTo(founded(3)))
+        assertThatThrownBy(() -> Plans.make(new RosterChange.Assign(1, Duty.LEAVING), founded(3)))
                 .hasMessageContaining("3 replicas need as many active nodes");
-        assertThatThrownBy(() -> new RosterChange.Readdress(1, "host2:1", "http://x", null, null).applyTo(founded(3)))
+        assertThatThrownBy(() -> Plans.make(new RosterChange.Readdress(1, "host2:1", "http://x", null, null), founded(3)))
                 .hasMessageContaining("another node has that address");
     }
 
     @Test
     void aReplacementRaisesTheGenerationOnceAndTwoCannotShareIt() {
         RosterChange replace = new RosterChange.Readdress(1, "host1:1", "http://host1", null, 1);
-        Roster replaced = replace.applyTo(founded(3));
+        Roster replaced = Plans.make(replace, founded(3));
 
         assertThat(replaced.seat(1).member().generation()).isEqualTo(1);
-        assertThat(replace.applyTo(replaced)).isEqualTo(replaced);
-        assertThatThrownBy(() -> new RosterChange.Readdress(1, "other:1", "http://other", null, 1).applyTo(replaced))
+        assertThat(Plans.make(replace, replaced)).isEqualTo(replaced);
+        assertThatThrownBy(() -> Plans.make(new RosterChange.Readdress(1, "other:1", "http://other", null, 1), replaced))
                 .hasMessageContaining("the next generation of node 1 is 2");
-        Roster moved = new RosterChange.Readdress(1, "other:1", "http://other", null, null).applyTo(replaced);
+        Roster moved = Plans.make(new RosterChange.Readdress(1, "other:1", "http://other", null, null), replaced);
         assertThat(moved.seat(1).member().generation()).isEqualTo(1);
     }
 

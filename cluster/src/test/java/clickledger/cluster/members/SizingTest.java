@@ -184,7 +184,7 @@ class SizingTest {
     }
 
     private void make(RosterChange change) {
-        roster = change.applyTo(roster);
+        roster = Plans.make(change, roster);
         assertThat(change.applyTo(roster)).as("a repeat").isEqualTo(roster);
     }
 

@@ -67,6 +67,10 @@ public final class HandOver {
         }
     }
 
+    /** Has the asked replica of a child delete what it has copied, unless it has heard of its fence. */
+    @Format(value = "click.disinherit", since = 3)
+    public record Disinherit() implements Request<Done> {}
+
     /** The files are on the asked replica's disk when it answers. It is {@code urgent} if clicks wait for it. */
     @Format(value = "click.inherit", since = 3)
     public record Inherit(ShardId parent, Seed seed, boolean urgent) implements Request<Done> {

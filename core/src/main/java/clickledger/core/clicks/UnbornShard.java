@@ -29,7 +29,7 @@ final class UnbornShard implements Replica {
     private final ClickShard.Builder parts;
     private final IdIndex.Warming ids;
     private CompletableFuture<Done> copy = CompletableFuture.completedFuture(Done.DONE);
-    private List<FileRef> copied = List.of();
+    private HandOver.@Nullable Inherit copied;
     private volatile List<Birth> births = List.of();
     private volatile @Nullable Replica born;
     private boolean leading;
@@ -87,6 +87,7 @@ final class UnbornShard implements Replica {
             case HandOver.Warm warm
             when !hasOpened() -> spread(new HandOver.Inherit(warm.parent(), warm.seed(), false));
             case HandOver.Inherit inherit when !hasOpened() -> copy(inherit);
+            case HandOver.Disinherit _ when !hasOpened() && copy.isDone() -> disinherit();
             default ->
                 CompletableFuture.failedFuture(
                         new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " is taking over its click ids"));
@@ -115,15 +116,22 @@ final class UnbornShard implements Replica {
     /** A copy that outlasts its request goes on, and a repeat joins it. */
     private CompletableFuture<Done> copy(HandOver.Inherit inherit) {
         if (copy.isDone()) {
-            copied = inherit.seed().files();
-            copy = context.inherit(inherit.parent(), copied, inherit.urgent())
+            copied = inherit;
+            copy = context.inherit(inherit.parent(), inherit.seed().files(), inherit.urgent())
                     .thenCompose(_ -> context.loop().search(() -> warmIds(inherit.seed())));
         }
-        return copied.equals(inherit.seed().files())
+        return copied != null && copied.urgent() == inherit.urgent() && copied.seed().files().equals(inherit.seed().files())
                 ? copy
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.OVERLOADED,
                         "node " + context.node() + " is copying the files of " + inherit.parent()));
+    }
+
+    private CompletableFuture<Done> disinherit() {
+        ids.close();
+        copied = null;
+        copy = context.disinherit();
+        return copy;
     }
 
     private Done warmIds(Seed seed) {

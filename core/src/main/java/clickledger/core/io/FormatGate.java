@@ -24,6 +24,10 @@ public enum FormatGate {
     FOUNDING_BY_COMMAND(3),
     /** A click shard may hand part of its keys over to a new one. */
     HAND_OVER(3),
+    /** One change adds several nodes. */
+    SEVERAL_NEW_NODES(3),
+    /** Nodes tell how their disks are used. Until then a plan takes each to have room. */
+    DISK_USE(3),
     /** Nodes probe each other, and say when they are to be avoided. A node may be drained with no spare one. */
     AVOIDED_NODES(3),
 

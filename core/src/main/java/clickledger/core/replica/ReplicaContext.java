@@ -102,9 +102,14 @@ public interface ReplicaContext extends Mends {
     /**
      * Copies those of a checkpoint's files into {@link #files} that are not there yet, from any replica of the parent or of this shard.
      *
-     * @param urgent whether it may use the disk's reserve
+     * @param urgent whether the parent has fenced. It may then use the disk's reserve, and keeps the files whatever it is asked later
      */
     default CompletableFuture<Done> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Deletes what {@link #inherit} has copied, unless any of that was urgent. */
+    default CompletableFuture<Done> disinherit() {
         throw new UnsupportedOperationException();
     }
 

@@ -1,5 +1,7 @@
 package clickledger.server.admin;
 
+import java.util.Collections;
+import java.util.stream.Stream;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.config.Tolerance;
@@ -68,6 +70,11 @@ public final class NodeRoutes {
             @Nullable Integer afterId,
             @Nullable Long version) {}
 
+    /** @param clickShards to grow to in the same plan */
+    record Newcomers(@Nullable List<@Nullable Newcomer> nodes, @Nullable Integer clickShards, @Nullable Integer afterId, @Nullable Long version) {}
+
+    record Newcomer(@Nullable String peerAddress, @Nullable String url, @Nullable String zone) {}
+
     /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
     record Successor(
             @Nullable String peerAddress,
@@ -100,6 +107,7 @@ public final class NodeRoutes {
                         .audited()
                         .takes(Address.class)
                         .json(Nodes.class, this::add),
+                Route.post("/v1/nodes/add", "Add several nodes in one plan, all or none").audited().takes(Newcomers.class).json(Nodes.class, this::addAll),
                 Route.post("/v1/nodes/{node}/address", "Give a node's place to another machine")
                         .audited()
                         .takes(Successor.class)
@@ -124,13 +132,19 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> add(Call call) {
         Address address = call.json(Address.class);
-        RosterChange.Add add = checked(address);
-        Integer afterId = address.afterId();
-        if (afterId == null) {
-            return audited(call, add, address.version());
+        Newcomer only = new Newcomer(address.peerAddress(), address.url(), address.zone());
+        return add(call, new Newcomers(Collections.singletonList(only), null, address.afterId(), address.version()));
+    }
+
+    private CompletableFuture<Nodes> add(Call call, Newcomers asked) {
+        List<@Nullable Newcomer> nodes = asked.nodes();
+        if (nodes == null || nodes.isEmpty() || nodes.size() > RosterChange.AddAll.MAX_NODES || nodes.stream().anyMatch(Objects::isNull)) {
+            throw Problem.invalid("nodes must be a list of 1 to " + RosterChange.AddAll.MAX_NODES + " addresses");
         }
-        if (afterId < 0 || afterId >= Setting.MAX_NODE_ID) {
-            throw Problem.invalid("after_id must be from 0 to " + (Setting.MAX_NODE_ID - 1));
+        List<RosterChange.Add> adds = nodes.stream().map(each -> checked(Objects.requireNonNull(each))).toList();
+        int afterId = Objects.requireNonNullElse(asked.afterId(), 0);
+        if (afterId < 0 || afterId > Setting.MAX_NODE_ID - adds.size()) {
+            throw Problem.invalid("after_id must be from 0 to " + (Setting.MAX_NODE_ID - adds.size()));
         }
         return read().thenCompose(roster -> {
             boolean skips = afterId > roster.lastId();
@@ -138,13 +152,29 @@ public final class NodeRoutes {
                 throw Problem.conflict(
                         "the cluster has forgotten node " + afterId + "; finish the upgrade before adding one");
             }
-            return audited(call, skips ? add.after(afterId) : add, address.version());
+            List<RosterChange.Add> numbered = adds.stream().map(add -> skips ? add.after(afterId) : add).toList();
+            Integer shards = asked.clickShards();
+            if (adds.size() == 1 && shards == null) {
+                return audited(call, numbered.getFirst(), asked.version());
+            }
+            if (!roster.allows(FormatGate.SEVERAL_NEW_NODES)) {
+                throw Problem.conflict("until the upgrade is finished, add one node at a time, and no shards");
+            }
+            if (shards != null) {
+                long active = Stream.concat(activeAddresses(roster), adds.stream().map(RosterChange.Add::peerAddress)).distinct().count();
+                shards = checkedShards(shards, roster, active);
+            }
+            return audited(call, new RosterChange.AddAll(numbered, shards), asked.version());
         });
+    }
+
+    private CompletableFuture<Nodes> addAll(Call call) {
+        return add(call, call.json(Newcomers.class));
     }
 
     private CompletableFuture<Nodes> readdress(Call call) {
         Successor next = call.json(Successor.class);
-        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone(), null, null));
+        RosterChange.Add to = checked(new Newcomer(next.peerAddress(), next.url(), next.zone()));
         return audited(
                 call,
                 new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()),
@@ -182,27 +212,32 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> setShards(Call call) {
         ShardCount count = call.json(ShardCount.class);
-        Integer shards = count.clickShards();
         return read().thenCompose(roster -> {
-            int present = roster.shardMap(node.spec()).clickShards().size();
-            long nodes = roster.seats().stream()
-                    .filter(seat -> seat.duty() == Roster.Duty.ACTIVE)
-                    .count();
-            int most = Math.clamp(MAX_CLICK_SHARDS_A_NODE * nodes, present, Partitions.COUNT);
-            if (shards == null || shards < present || shards > most) {
-                throw Problem.invalid(
-                        "click_shards must be from " + present + " to " + most + ": shards can't be taken away, and "
-                                + MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
-            }
+            int shards = checkedShards(count.clickShards(), roster, activeAddresses(roster).count());
             return audited(call, new RosterChange.WantClickShards(shards), count.version());
         });
+    }
+
+    private int checkedShards(@Nullable Integer shards, Roster roster, long activeNodes) {
+        int present = roster.shardMap(node.spec()).clickShards().size();
+        int most = Math.clamp(MAX_CLICK_SHARDS_A_NODE * activeNodes, present, Partitions.COUNT);
+        if (shards == null || shards < present || shards > most) {
+            throw Problem.invalid(
+                    "click_shards must be from " + present + " to " + most + ": shards can't be taken away, and "
+                            + MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
+        }
+        return shards;
+    }
+
+    private static Stream<String> activeAddresses(Roster roster) {
+        return roster.seats().stream().filter(seat -> seat.duty() == Roster.Duty.ACTIVE).map(seat -> seat.member().peerAddress());
     }
 
     private static int nodeId(Call call) {
         return (int) Math.min(call.id("node"), Integer.MAX_VALUE);
     }
 
-    private static RosterChange.Add checked(Address address) {
+    private static RosterChange.Add checked(Newcomer address) {
         String peerAddress = Values.required("peer_address", address.peerAddress());
         try {
             SettingText.address(peerAddress);

@@ -190,8 +190,7 @@ public final class World {
             unfounded.values().removeIf(group -> {
                 boolean founded = group.hasHadLeader()
                         || map.has(group.shard())
-                        || (group.shard().equals(map.nextClickShard())
-                                && !roster.growthOrNone().founders().isEmpty());
+                        || roster.growthOrNone().hasFounded(group.shard());
                 return founded && groups.add(group);
             });
         }

@@ -91,6 +91,7 @@ class RolesTest {
             POST /v1/nodes: operator
             POST /v1/nodes/{node}/address: operator
             POST /v1/nodes/{node}/duty: operator
+            POST /v1/nodes/add: operator
             POST /v1/nodes/remove: operator
             POST /v1/replicas: operator
             POST /v1/shards: operator
