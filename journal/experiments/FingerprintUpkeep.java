@@ -54,7 +54,7 @@ final class FingerprintUpkeep {
     /** Builds a table of the first {@code atOnce} segments, and takes in the others one by one. */
     private static void time(String what, List<Segment> segments, int atOnce, DiskFileStore files) {
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        FingerprintTable table = new FingerprintTable(live(segments, atOnce), files, BUDGET_BYTES, LINES);
+        FingerprintTable table = new FingerprintTable(live(segments, atOnce), files, () -> BUDGET_BYTES, LINES);
         for (int count = atOnce + 1; count <= segments.size(); count++) {
             table.update(live(segments, count));
         }
@@ -75,7 +75,7 @@ final class FingerprintUpkeep {
 
     /** It writes the locators without the index's own table, which would only take time. */
     private static byte[] fill(DiskFileStore files, int count) {
-        Segments segments = new Segments(files, new NoArchive(), IndexState.EMPTY, 256 << 20);
+        Segments segments = new Segments(files, new NoArchive(), IndexState.EMPTY, () -> 256 << 20);
         IdHash hash = new IdHash(1);
         var columns = new clickledger.core.model.AttemptColumns();
         byte[] state = null;

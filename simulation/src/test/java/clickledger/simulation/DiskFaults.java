@@ -436,7 +436,8 @@ final class DiskFaults {
 
     /** A child whose plan was called off keeps what it has copied, and needs none of it. */
     private boolean ownsNothing(String path) {
-        return world.roster().growthOrNone().founded().stream().anyMatch(unborn -> path.startsWith(unborn.shard() + "/"))
+        return world.roster().growthOrNone().founded().stream()
+                        .anyMatch(unborn -> path.startsWith(unborn.shard() + "/"))
                 && world.roster().growthOrNone().plan() == null;
     }
 

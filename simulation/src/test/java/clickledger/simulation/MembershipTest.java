@@ -1,9 +1,9 @@
 package clickledger.simulation;
 
-import clickledger.cluster.members.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
+import clickledger.cluster.members.Planner;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterCopy;

@@ -99,6 +99,7 @@ class GrownClusterTest {
     private void grow() {
         Command tooMany = clickledger("nodes shards 13 --dir", folder.resolve("cluster"));
         assertThat(tooMany.err()).contains("must be from 1 to 12");
+        clickledger("nodes shards 2 --dir", folder.resolve("cluster")).succeeded();
         for (int repeat = 0; repeat < 2; repeat++) {
             clickledger("nodes shards 4 --dir", folder.resolve("cluster")).succeeded();
         }

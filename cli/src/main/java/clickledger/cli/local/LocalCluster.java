@@ -1,6 +1,5 @@
 package clickledger.cli.local;
 
-import clickledger.cli.node.NodeAddress;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.ConfigException;
@@ -178,7 +177,10 @@ public final class LocalCluster {
     /** The lowest places in the cluster's range of ports that no node has. */
     public List<Integer> freeSlots(int count) {
         List<String> taken = urls();
-        return Stream.iterate(1, slot -> slot + 1).filter(slot -> !taken.contains(memberInSlot(slot).url())).limit(count).toList();
+        return Stream.iterate(1, slot -> slot + 1)
+                .filter(slot -> !taken.contains(memberInSlot(slot).url()))
+                .limit(count)
+                .toList();
     }
 
     /** The addresses of a node in that place. */

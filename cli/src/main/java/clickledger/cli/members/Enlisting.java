@@ -1,6 +1,5 @@
 package clickledger.cli.members;
 
-import clickledger.cluster.members.RosterChange;
 import static clickledger.cli.members.NodeProgress.text;
 
 import clickledger.cli.api.ClusterOptions;
@@ -16,6 +15,7 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.server.admin.auth.SeenTokens;
 import java.io.IOException;
@@ -55,9 +55,11 @@ final class Enlisting {
             return;
         }
         if (addresses.isEmpty() || count != null) {
-            throw new ConfigException("name the new node's host" + (count == null ? "" : "; --count is for local clusters"));
+            throw new ConfigException(
+                    "name the new node's host" + (count == null ? "" : "; --count is for local clusters"));
         }
-        List<Member> planned = addresses.stream().map(address -> address.member(0)).toList();
+        List<Member> planned =
+                addresses.stream().map(address -> address.member(0)).toList();
         if (planned.stream().map(Member::url).distinct().count() < planned.size()) {
             throw new ConfigException("two nodes have the same host and port");
         }
@@ -67,23 +69,36 @@ final class Enlisting {
         for (NodeAddress address : addresses) {
             rehearse(admin, address, out, machine.settings);
         }
-        JsonNode nodes = register(addresses.stream().map(address -> fields(address.member(0), address.zone())).toList(), admin.lastNodeId(), shards);
+        JsonNode nodes = register(
+                addresses.stream()
+                        .map(address -> fields(address.member(0), address.zone()))
+                        .toList(),
+                admin.lastNodeId(),
+                shards);
         for (NodeAddress address : addresses) {
-            Path folder = addresses.size() == 1 ? out : out.resolve("node-" + idAt(nodes, address.member(0).url()));
+            Path folder = addresses.size() == 1
+                    ? out
+                    : out.resolve("node-" + idAt(nodes, address.member(0).url()));
             write(nodes, address, folder, machine.settings);
         }
     }
 
     private void addLocally(int count, @Nullable Integer shards) throws IOException {
         if (count < 1 || count > RosterChange.AddAll.MAX_NODES) {
- throw new ConfigException("--count must be from 1 to " + RosterChange.AddAll.MAX_NODES);
-}
+            throw new ConfigException("--count must be from 1 to " + RosterChange.AddAll.MAX_NODES);
+        }
         LocalCluster cluster = LocalCluster.open(directory);
         List<Integer> slots = cluster.freeSlots(count);
         int lastId = cluster.nodes().stream().mapToInt(LocalNode::id).max().orElse(0);
-        JsonNode nodes = register(slots.stream().map(slot -> fields(cluster.memberInSlot(slot), null)).toList(), lastId, shards);
+        JsonNode nodes = register(
+                slots.stream()
+                        .map(slot -> fields(cluster.memberInSlot(slot), null))
+                        .toList(),
+                lastId,
+                shards);
         for (int slot : slots) {
-            LocalNode node = cluster.addNode(idAt(nodes, cluster.memberInSlot(slot).url()), slot, machine.settings);
+            LocalNode node =
+                    cluster.addNode(idAt(nodes, cluster.memberInSlot(slot).url()), slot, machine.settings);
             RosterCopy.write(node.configDir(), addresses(nodes));
             SeenTokens.forget(new LocalDisk(node.configDir()));
             node.start(Launch.PLAIN);

@@ -1,6 +1,5 @@
 package clickledger.cli.members;
 
-import java.util.List;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.node.NodeAddress;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,7 +40,11 @@ public final class NodesCommand {
 
     /** The options of a command that sets up a machine. */
     static final class Machine {
-        @Option(names = "--out", paramLabel = "DIR", description = "A new folder for the node's configuration. Several nodes get a folder node-ID each in it.")
+        @Option(
+                names = "--out",
+                paramLabel = "DIR",
+                description =
+                        "A new folder for the node's configuration. Several nodes get a folder node-ID each in it.")
         @Nullable
         Path out;
 
@@ -80,8 +84,15 @@ public final class NodesCommand {
                             description = NodeAddress.DESCRIPTION)
                     @Nullable
                     List<NodeAddress> addresses,
-            @Option(names = "--count", paramLabel = "N", description = "How many nodes a local cluster adds (1).") @Nullable Integer count,
-            @Option(names = "--shards", paramLabel = "N", description = "Also raise the click shards to N, in the same plan.") @Nullable Integer shards,
+            @Option(names = "--count", paramLabel = "N", description = "How many nodes a local cluster adds (1).")
+                    @Nullable
+                    Integer count,
+            @Option(
+                            names = "--shards",
+                            paramLabel = "N",
+                            description = "Also raise the click shards to N, in the same plan.")
+                    @Nullable
+                    Integer shards,
             @Mixin Machine machine,
             @Mixin Common common)
             throws IOException {

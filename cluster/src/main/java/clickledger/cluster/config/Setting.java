@@ -69,8 +69,16 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Integer> BACKUP_KEEP = number("backup.keep", "5", 1, 1000);
 
     /** Fixed when the cluster is created. */
-    public static final List<Setting<?>> OF_CLUSTER =
-            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, LEDGER_SHARDS, REPLICAS, SEGMENT_ROWS, PURPOSE);
+    public static final List<Setting<?>> OF_CLUSTER = List.of(
+            BILLING_ZONE,
+            BILLING_GRACE,
+            BILLING_CURRENCY,
+            SALTING,
+            SHARDS,
+            LEDGER_SHARDS,
+            REPLICAS,
+            SEGMENT_ROWS,
+            PURPOSE);
 
     /** Read from {@code node.properties} at each start. */
     public static final List<Setting<?>> OF_NODE = List.of(

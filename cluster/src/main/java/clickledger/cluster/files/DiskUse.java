@@ -1,13 +1,14 @@
 package clickledger.cluster.files;
 
-import java.util.ArrayList;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
-import java.io.IOException;
-import java.util.List;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * How a node's data disk is used, for planning where replicas go.
  *
@@ -33,12 +34,14 @@ public record DiskUse(long spareBytes, List<OfReplica> replicas) {
     private static long hotBytes(ShardFolder folder) throws IOException {
         List<FileRef> listed = folder.listedFiles();
         long bytes = listed.stream().mapToLong(FileRef::sizeBytes).sum();
-        for (FileRef part : listed.reversed().stream().filter(CheckpointPart::isPart).toList()) {
+        for (FileRef part :
+                listed.reversed().stream().filter(CheckpointPart::isPart).toList()) {
             List<FileRef> day = folder.disk()
                     .read(folder.pathOf(part.name()))
                     .map(content -> CheckpointPart.namedIn(part.name(), content))
                     .orElse(List.of());
-            if (!day.isEmpty() && folder.disk().writtenAtMs(folder.pathOf(day.getFirst().name())) == 0) {
+            if (!day.isEmpty()
+                    && folder.disk().writtenAtMs(folder.pathOf(day.getFirst().name())) == 0) {
                 break;
             }
             bytes += day.stream().mapToLong(FileRef::sizeBytes).sum();

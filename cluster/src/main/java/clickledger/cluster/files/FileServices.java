@@ -1,12 +1,12 @@
 package clickledger.cluster.files;
 
-import java.util.concurrent.CompletableFuture;
-import clickledger.core.io.FileRef;
-import java.util.Map;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.FileRef;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What the files of all a node's replicas share.
@@ -16,7 +16,13 @@ import clickledger.cluster.net.Transport;
  * @param inheriting the files that new click shards are fetching, each with the folder that it goes to. Only for the node's loop
  */
 public record FileServices(
-        NodeLoop loop, Transport transport, Peers peers, DiskSpace space, Pacer copyPace, Pacer scrubPace, Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {
+        NodeLoop loop,
+        Transport transport,
+        Peers peers,
+        DiskSpace space,
+        Pacer copyPace,
+        Pacer scrubPace,
+        Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {
     int self() {
         return transport.self();
     }

@@ -1,24 +1,24 @@
 package clickledger.cluster.files;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import clickledger.core.model.Partitions;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a parent's files into the folder of a child that has no checkpoint yet, one copy at a time, and deletes those that the child
@@ -38,6 +38,7 @@ public final class Inheritance {
     private final boolean readsThrough;
 
     private String sweptBefore = "";
+    private boolean hasParent;
 
     Inheritance(RunScope run, Disk.Store store, FileCopier own) {
         this.store = store;
@@ -67,14 +68,22 @@ public final class Inheritance {
         return run.inFolder(() -> setParent(null, false));
     }
 
+    /** Whether it has been asked to copy in this run, and not to drop the copies since. */
+    public boolean hasParent() {
+        return hasParent;
+    }
+
     private CompletableFuture<Done> setParent(@Nullable ShardId parent, boolean hasFenced) {
+        hasParent = parent != null;
         FileSet known = seen;
         // A failure may leave any of the files deleted.
         seen = new FileSet(folder);
-        return run.loop.blocking(() -> new ParentMark(folder).set(parent, hasFenced, store)).thenApply(deleted -> {
-            seen = deleted ? seen : known;
-            return Done.DONE;
-        });
+        return run.loop
+                .blocking(() -> new ParentMark(folder).set(parent, hasFenced, store))
+                .thenApply(deleted -> {
+                    seen = deleted ? seen : known;
+                    return Done.DONE;
+                });
     }
 
     /** The parent's folder, and then those of the node's other click shards, which may be siblings. */
@@ -83,9 +92,10 @@ public final class Inheritance {
         List<String> names = folder.disk().list("");
         IntStream.range(0, Partitions.COUNT)
                 .mapToObj(ShardId::click)
-                .filter(shard -> names.contains(shard.toString()) && !shard.equals(folder.shard()) && !shard.equals(parent))
+                .filter(shard ->
+                        names.contains(shard.toString()) && !shard.equals(folder.shard()) && !shard.equals(parent))
                 .map(shard -> new ShardFolder(folder.disk(), shard))
-                                .forEach(kin::add);
+                .forEach(kin::add);
         return kin;
     }
 
@@ -163,7 +173,8 @@ public final class Inheritance {
         });
     }
 
-    private CompletableFuture<Boolean> linkOrCopy(FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
+    private CompletableFuture<Boolean> linkOrCopy(
+            FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
         return link(kin, file)
                 .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : copy(parents, file, urgent))
                 .thenCompose(here -> run.loop.blocking(() -> {
@@ -181,8 +192,10 @@ public final class Inheritance {
         }
         return new FileCheck(run.loop, kin.getFirst(), own.pace())
                 .isIntact(file)
-                .thenCompose(intact -> run.loop.blocking(() -> intact && store.link(file.name(), kin.getFirst().pathOf(file.name()))))
-                .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : link(kin.subList(1, kin.size()), file));
+                .thenCompose(intact -> run.loop.blocking(
+                        () -> intact && store.link(file.name(), kin.getFirst().pathOf(file.name()))))
+                .thenCompose(linked ->
+                        linked ? CompletableFuture.completedFuture(true) : link(kin.subList(1, kin.size()), file));
     }
 
     private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {

@@ -1,11 +1,12 @@
 package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import clickledger.core.replica.Refusal;
-import clickledger.core.replica.ShardId;
+
 /**
  * Says on disk whose files a child has copied. Until its fence a child may get another parent, or none, and two parents give one name
  * to different files. The mark is an empty file, so that it can't be damaged. Its calls wait for the disk.
@@ -23,7 +24,8 @@ record ParentMark(ShardFolder folder) {
                 .filter(mark -> !mark.equals(String.valueOf(parent)) && !mark.startsWith(parent + "."))
                 .toList();
         if (!others.isEmpty()) {
-            if (folder.checkpoint() != null || (!hasFenced && others.stream().anyMatch(mark -> mark.endsWith(FENCED)))) {
+            if (folder.checkpoint() != null
+                    || (!hasFenced && others.stream().anyMatch(mark -> mark.endsWith(FENCED)))) {
                 throw new Refusal(Refusal.Code.CONFLICT, folder.shard() + " is taking over its click ids");
             }
             disk.list(ShardFolder.filesOf(folder.shard())).forEach(store::delete);

@@ -29,7 +29,8 @@ public final class RaftNetwork {
     private static final long MIN_MEMBER_BYTES = 256 << 10;
     private static final long MAX_MEMBER_BYTES = 64 << 20;
 
-    private final long memberBytes;
+    private final long memoryBytes;
+    private final int firstShards;
     private final NodeLoop loop;
     private final Transport transport;
     private final Fellows fellows;
@@ -47,7 +48,8 @@ public final class RaftNetwork {
 
     /** @param memoryBytes for the entries that the members keep in memory, and again for those on the way to one follower */
     public RaftNetwork(NodeLoop loop, Transport transport, Fellows fellows, long memoryBytes, int shards) {
-        memberBytes = Math.clamp(memoryBytes / shards, MIN_MEMBER_BYTES, MAX_MEMBER_BYTES);
+        this.memoryBytes = memoryBytes;
+        firstShards = shards;
         this.loop = loop;
         this.transport = transport;
         this.fellows = fellows;
@@ -83,7 +85,7 @@ public final class RaftNetwork {
 
     /** One member's share of the memory. A follower that lags does so in all its shards at once. */
     long memberBytes() {
-        return memberBytes;
+        return Math.clamp(memoryBytes / Math.max(firstShards, members.size()), MIN_MEMBER_BYTES, MAX_MEMBER_BYTES);
     }
 
     Fellows fellows() {

@@ -1,14 +1,15 @@
 package clickledger.cluster.host;
 
+import clickledger.core.replica.ShardId;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import clickledger.core.replica.ShardId;
 import java.util.TreeMap;
+import java.util.function.Function;
+
 /**
  * Gives each shard of one kind the voter that should lead it, as evenly as the voters allow. Single moves can't always get there: the
  * node with two leads may share no shard with the node that has none. Every node works it out alike from what it hears.
@@ -22,10 +23,14 @@ final class Homes {
     /** @param founders a shard keeps the first of these as its home where it can */
     Homes(Map<ShardId, List<Integer>> voters, Function<ShardId, List<Integer>> founders) {
         this.voters = voters;
-        shards = voters.keySet().stream().sorted(Comparator.comparingInt(ShardId::index)).toList();
+        shards = voters.keySet().stream()
+                .sorted(Comparator.comparingInt(ShardId::index))
+                .toList();
         for (ShardId shard : shards) {
             votersOf(shard).stream()
-                    .min(Comparator.comparing((Integer node) -> founders.apply(shard).indexOf(node) != 0).thenComparingInt(this::load))
+                    .min(Comparator.comparing(
+                                    (Integer node) -> founders.apply(shard).indexOf(node) != 0)
+                            .thenComparingInt(this::load))
                     .ifPresent(node -> settle(shard, node));
         }
         while (List.copyOf(loads.keySet()).stream().anyMatch(node -> relieve(node, load(node) - 2, new HashSet<>()))) {

@@ -152,7 +152,8 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
 
     @Override
     public CompletableFuture<Done> disinherit() {
-        return instance.loop.adopt(Steps.done().thenComposeAsync(_ -> instance.upkeep.inheritance().drop(), services.loop()));
+        return instance.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> instance.upkeep.inheritance().drop(), services.loop()));
     }
 
     @Override

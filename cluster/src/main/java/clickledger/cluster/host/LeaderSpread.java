@@ -1,13 +1,13 @@
 package clickledger.cluster.host;
 
-import java.util.EnumMap;
-import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.Compute;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,13 +114,19 @@ final class LeaderSpread {
         Map<ShardId, List<Integer>> voters = new HashMap<>();
         for (Peers.NodeView node : services.peers().nodes()) {
             for (ReplicaReport replica : node.replicas()) {
-                if (replica.shard().kind() == shard.kind() && !replica.voters().isEmpty() && (replica.leading() || !voters.containsKey(replica.shard()))) {
+                if (replica.shard().kind() == shard.kind()
+                        && !replica.voters().isEmpty()
+                        && (replica.leading() || !voters.containsKey(replica.shard()))) {
                     voters.put(replica.shard(), replica.voters());
                 }
             }
         }
         return homesByKind
-                .compute(shard.kind(), (_, known) -> known != null && known.areFor(voters) ? known : new Homes(voters, services.placement()::nodes))
+                .compute(
+                        shard.kind(),
+                        (_, known) -> known != null && known.areFor(voters)
+                                ? known
+                                : new Homes(voters, services.placement()::nodes))
                 .isHome(shard, peer.node());
     }
 

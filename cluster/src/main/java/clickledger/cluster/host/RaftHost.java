@@ -1,11 +1,11 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.files.DiskUse;
 import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.DiskSpace;
+import clickledger.cluster.files.DiskUse;
 import clickledger.cluster.files.FileServices;
 import clickledger.cluster.files.FileSource;
 import clickledger.cluster.files.ShardFolder;
@@ -44,6 +44,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +130,8 @@ public final class RaftHost implements ReplicaHost {
                         peers,
                         space,
                         new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
-                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)), new HashMap<>()),
+                        new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)),
+                        new HashMap<>()),
                 new HashMap<>());
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
@@ -240,8 +242,14 @@ public final class RaftHost implements ReplicaHost {
         });
         services.transport()
                 .serve(FoundGroup.class, (_, found) -> CompletableFuture.supplyAsync(() -> found(found), loop));
-        services.transport().serve(DiskUse.Read.class, (_, _) -> loop.blocking(() ->
-                DiskUse.of(services.space(), keepers.values().stream().map(keeper -> keeper.folder).toList())));
+        services.transport()
+                .serve(
+                        DiskUse.Read.class,
+                        (_, _) -> loop.blocking(() -> DiskUse.of(
+                                services.space(),
+                                keepers.values().stream()
+                                        .map(keeper -> keeper.folder)
+                                        .toList())));
         services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
     }
 
@@ -257,6 +265,7 @@ public final class RaftHost implements ReplicaHost {
 
         every(CHECK_MS, this::check);
         every(1000, this::findLostReplicas);
+        every(1000, this::divideMemory);
         every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(2000, () -> revival.check(knowsItsReplicas && mayVoteIn.isEmpty()));
@@ -269,6 +278,14 @@ public final class RaftHost implements ReplicaHost {
                         .flatMap(keeper -> keeper.vitals().stream())
                         .toList());
         keepers.values().forEach(ReplicaKeeper::check);
+    }
+
+    private void divideMemory() {
+        keepers.values().stream()
+                .filter(ReplicaKeeper::takesMemory)
+                .collect(Collectors.groupingBy(keeper -> keeper.shard.kind()))
+                .values()
+                .forEach(ofKind -> ofKind.forEach(keeper -> keeper.divideMemoryAmong(ofKind.size())));
     }
 
     private ReplicaReport corrected(ReplicaReport report) {

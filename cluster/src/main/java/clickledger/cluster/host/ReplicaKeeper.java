@@ -169,6 +169,19 @@ final class ReplicaKeeper implements FileSource.Holder {
         return Optional.ofNullable(watch).map(current -> current.vitals(instance));
     }
 
+    void divideMemoryAmong(int replicas) {
+        if (attempt != null) {
+            attempt.factory.divideMemoryAmong(replicas);
+        }
+    }
+
+    /** A child that is no longer wanted takes none. */
+    boolean takesMemory() {
+        ReplicaInstance current = instance;
+        return services.shardMap().has(shard)
+                || (current != null && current.upkeep.inheritance().hasParent());
+    }
+
     void check() {
         MemberWatch current = watch;
         if (current != null && !life.isCancelled()) {

@@ -1,19 +1,13 @@
 package clickledger.cluster.members;
 
-import java.util.Objects;
-import clickledger.cluster.group.FoundGroup;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
-import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
-import clickledger.raft.MemberId;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -114,7 +108,9 @@ final class Grower {
         }
         if (!growth.hasFounded(plan.child())) {
             if (wantsMore(roster)) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, plan.child() + " needs all of nodes " + roster.nodesOf(plan.child()) + " to start");
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        plan.child() + " needs all of nodes " + roster.nodesOf(plan.child()) + " to start");
             }
             // No fence is sent before the founders are logged, so the parent need not be asked.
             return change(plan, Growth::calledOff);
@@ -122,7 +118,10 @@ final class Grower {
         return driver.drive(plan, map, wantsMore(roster)).thenCompose(birth -> {
             birth.ifPresent(
                     born -> LOG.info("{} has taken over part of the click ids of {}", born.child(), born.parent()));
-            return change(plan, now -> birth.map(born -> now.finishedWith(map.with(List.of(born)))).orElseGet(now::calledOff));
+            return change(
+                    plan,
+                    now -> birth.map(born -> now.finishedWith(map.with(List.of(born))))
+                            .orElseGet(now::calledOff));
         });
     }
 

@@ -1,22 +1,23 @@
 package clickledger.cluster.members;
 
-import java.util.ArrayList;
-import clickledger.core.model.Birth;
-import java.util.Collections;
-import java.util.Comparator;
 import clickledger.core.io.Format;
-import java.util.HashMap;
+import clickledger.core.model.Birth;
 import clickledger.core.model.KeyRange;
-import java.util.List;
-import java.util.Map;
-import clickledger.raft.MemberId;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.model.Partitions;
-import java.util.PriorityQueue;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.core.model.ShardMap;
+import clickledger.raft.MemberId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of the {@link Roster} that says how the click shards have grown, and are to grow.
  *
@@ -25,7 +26,12 @@ import java.util.stream.Stream;
  * @param founded the groups of click shards that are not born yet. They outlive a plan that is called off
  * @param lastPlan the highest number that a plan has had
  */
-public record Growth(List<Birth> births, int wantedShards, List<Founded> founded, long lastPlan, @Nullable Plan plan) {
+public record Growth(
+        List<Birth> births,
+        int wantedShards,
+        List<Founded> founded,
+        long lastPlan,
+        @Nullable Plan plan) {
     static final Growth NONE = new Growth(List.of(), 0, List.of(), 0, null);
 
     /** Asks the control shard's leader why the plan's last step failed. */
@@ -49,7 +55,8 @@ public record Growth(List<Birth> births, int wantedShards, List<Founded> founded
             Comparator<ShardId> byPiece =
                     Comparator.comparingLong(shard -> map.rangeOf(shard).size() / pieces.getOrDefault(shard, 1));
             ShardId parent = Collections.max(map.clickShards(), byPiece);
-            PriorityQueue<ShardId> widest = new PriorityQueue<>(byPiece.reversed().thenComparingInt(ShardId::index));
+            PriorityQueue<ShardId> widest =
+                    new PriorityQueue<>(byPiece.reversed().thenComparingInt(ShardId::index));
             widest.addAll(map.clickShards());
             for (int shards = map.clickShards().size(); shards < wantedShards; shards++) {
                 ShardId divided = widest.remove();
@@ -71,12 +78,18 @@ public record Growth(List<Birth> births, int wantedShards, List<Founded> founded
     public List<Plan> forecast(ShardMap present) {
         List<Plan> plans = new ArrayList<>();
         ShardMap map = present;
-        for (int shards = map.clickShards().size(); shards < wantedShards || (plan != null && plans.isEmpty()); shards++) {
+        for (int shards = map.clickShards().size();
+                shards < wantedShards || (plan != null && plans.isEmpty());
+                shards++) {
             Plan next = plan != null && plans.isEmpty()
                     ? plan
-                    : Plan.toward(wantedShards, map, (plans.isEmpty() ? lastPlan : plans.getLast().number()) + 1);
+                    : Plan.toward(
+                            wantedShards,
+                            map,
+                            (plans.isEmpty() ? lastPlan : plans.getLast().number()) + 1);
             plans.add(next);
-            map = map.with(List.of(new Birth(next.parent(), next.child(), map.rangeOf(next.parent()), next.border(), 0, 0, 0)));
+            map = map.with(List.of(
+                    new Birth(next.parent(), next.child(), map.rangeOf(next.parent()), next.border(), 0, 0, 0)));
         }
         return plans;
     }
@@ -94,7 +107,12 @@ public record Growth(List<Birth> births, int wantedShards, List<Founded> founded
     }
 
     Growth founding(List<Founded> more) {
-        return new Growth(births, wantedShards, Stream.concat(founded.stream(), more.stream()).toList(), lastPlan, plan);
+        return new Growth(
+                births,
+                wantedShards,
+                Stream.concat(founded.stream(), more.stream()).toList(),
+                lastPlan,
+                plan);
     }
 
     Growth calledOff() {
@@ -102,7 +120,8 @@ public record Growth(List<Birth> births, int wantedShards, List<Founded> founded
     }
 
     Growth finishedWith(ShardMap map) {
-        List<Founded> unborn = founded.stream().filter(group -> !map.has(group.shard())).toList();
+        List<Founded> unborn =
+                founded.stream().filter(group -> !map.has(group.shard())).toList();
         return new Growth(map.births(), wantedShards, unborn, lastPlan, null);
     }
 }

@@ -79,11 +79,19 @@ final class HandOverDriver {
         if (plans.isEmpty()) {
             return Steps.done();
         }
-        List<ShardId> parents = plans.stream().map(Growth.Plan::parent).distinct().toList();
-        return tooOld().thenCompose(tooOld -> Futures.each(parents, parent -> anyCheckpoint(parent, _ -> true).thenCompose(stored -> {
-            HandOver.Warm warm = new HandOver.Warm(parent, Seed.forecast(context.spec(), stored.orElseThrow(), tooOld));
-            return Futures.each(plans.stream().filter(plan -> plan.parent().equals(parent)).toList(), plan -> ask(plan.child(), warm));
-        })));
+        List<ShardId> parents =
+                plans.stream().map(Growth.Plan::parent).distinct().toList();
+        return tooOld().thenCompose(tooOld -> Futures.each(
+                parents,
+                parent -> anyCheckpoint(parent, _ -> true).thenCompose(stored -> {
+                    HandOver.Warm warm =
+                            new HandOver.Warm(parent, Seed.forecast(context.spec(), stored.orElseThrow(), tooOld));
+                    return Futures.each(
+                            plans.stream()
+                                    .filter(plan -> plan.parent().equals(parent))
+                                    .toList(),
+                            plan -> ask(plan.child(), warm));
+                })));
     }
 
     private CompletableFuture<DropInherited> tooOld() {

@@ -1,19 +1,20 @@
 package clickledger.cluster.members;
 
-import java.util.concurrent.CompletableFuture;
+import clickledger.cluster.group.FoundGroup;
+import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.HandOver;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;
-import clickledger.cluster.group.FoundGroup;
 import clickledger.core.replica.Futures;
-import clickledger.core.clicks.HandOver;
-import java.util.List;
-import clickledger.raft.MemberId;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
-import clickledger.core.model.ShardMap;
-import clickledger.cluster.machine.Steps;
-import java.util.function.Supplier;
 import clickledger.core.replica.TermScope;
+import clickledger.raft.MemberId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
 /**
  * Looks after the click shards that are not born yet, for one term of the control leader. It founds their groups, has each copy its
  * parent's files long before its turn, and has those that are no longer wanted delete them again.
@@ -44,7 +45,10 @@ final class Nursery {
     /** Call it when the roster has changed. */
     void wake() {
         Roster roster = rosters.get();
-        if (!running && !term.hasEnded() && roster.targets().size() > roster.shardMap(context.spec()).allShards().size()) {
+        if (!running
+                && !term.hasEnded()
+                && roster.targets().size()
+                        > roster.shardMap(context.spec()).allShards().size()) {
             running = true;
             term.execute(this::round);
         }
@@ -65,21 +69,31 @@ final class Nursery {
                     .toList());
             growth.founded().stream()
                     .map(Growth.Founded::shard)
-                    .filter(child -> forecast.stream().noneMatch(plan -> plan.child().equals(child)))
+                    .filter(child ->
+                            forecast.stream().noneMatch(plan -> plan.child().equals(child)))
                     .forEach(child -> empty(child, roster.nodesOf(child)));
         }
-        List<ShardId> unfounded = forecast.stream().map(Growth.Plan::child).filter(child -> !growth.hasFounded(child)).toList();
-        context.loop().whenDone(found(unfounded, roster), (_, _) -> term.schedule(ROUND_MS, () -> {
-            running = false;
-            wake();
-        }));
+        List<ShardId> unfounded = forecast.stream()
+                .map(Growth.Plan::child)
+                .filter(child -> !growth.hasFounded(child))
+                .toList();
+        context.loop()
+                .whenDone(
+                        found(unfounded, roster),
+                        (_, _) -> term.schedule(ROUND_MS, () -> {
+                            running = false;
+                            wake();
+                        }));
     }
 
     /** All of a group's nodes must answer, as when a cluster is founded, so that it can lose a minority from the start. */
     private CompletableFuture<?> found(List<ShardId> children, Roster roster) {
-        return Futures.each(children, child -> Futures.each(roster.nodesOf(child), node -> ask(node, new FoundGroup(child, List.of())))
-                        .exceptionally(_ -> List.of())
-                        .thenApply(voters -> new Growth.Founded(child, voters)))
+        return Futures.each(
+                        children,
+                        child -> Futures.each(
+                                        roster.nodesOf(child), node -> ask(node, new FoundGroup(child, List.of())))
+                                .exceptionally(_ -> List.of())
+                                .thenApply(voters -> new Growth.Founded(child, voters)))
                 .thenCompose(this::log);
     }
 
@@ -87,8 +101,10 @@ final class Nursery {
         term.requireOpen();
         Roster now = rosters.get();
         List<Growth.Founded> fresh = gathered.stream()
-                .filter(group -> !group.voters().isEmpty() && !now.growthOrNone().hasFounded(group.shard()))
-                .filter(group -> group.voters().stream().map(MemberId::node).toList().equals(now.nodesOf(group.shard())))
+                .filter(group ->
+                        !group.voters().isEmpty() && !now.growthOrNone().hasFounded(group.shard()))
+                .filter(group ->
+                        group.voters().stream().map(MemberId::node).toList().equals(now.nodesOf(group.shard())))
                 .toList();
         return fresh.isEmpty()
                 ? CompletableFuture.completedFuture(Done.DONE)
@@ -97,12 +113,15 @@ final class Nursery {
 
     private void tellFounders(Growth.Founded group) {
         if (context.shards().votingNodes(group.shard()).isEmpty()) {
-            group.voters().forEach(founder -> Futures.mayBeRefused(ask(founder.node(), new FoundGroup(group.shard(), group.voters()))));
+            group.voters()
+                    .forEach(founder ->
+                            Futures.mayBeRefused(ask(founder.node(), new FoundGroup(group.shard(), group.voters()))));
         }
     }
 
     private void empty(ShardId child, List<Integer> nodes) {
-        nodes.forEach(node -> Futures.mayBeRefused(context.shards().callReplica(node, child, new HandOver.Disinherit(), TIMEOUT_MS)));
+        nodes.forEach(node ->
+                Futures.mayBeRefused(context.shards().callReplica(node, child, new HandOver.Disinherit(), TIMEOUT_MS)));
     }
 
     private CompletableFuture<MemberId> ask(int node, FoundGroup request) {

@@ -1,14 +1,15 @@
 package clickledger.cluster.members;
 
-import java.util.ArrayList;
 import clickledger.core.model.ClusterSpec;
-import java.util.stream.Collectors;
-import java.util.function.Function;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import clickledger.core.replica.ShardId;
-import clickledger.core.model.ShardMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /**
  * Makes a change of the roster, and then one plan for all replicas, also those of the click shards that are yet to be born.
  *
@@ -25,10 +26,12 @@ public record Planner(ClusterSpec spec, Function<ShardId, List<Integer>> votersB
             return next;
         }
         Set<Integer> resumed = before.resumedBy(next.seats());
-        // What takes a change back is planned from where the replicas are, so that it keeps no move that waits for room.
+        // What takes a change back is planned from where the replicas are, so that it keeps no move that waits for
+        // room.
         Roster from = next.replicas() < before.replicas() || !resumed.isEmpty() ? next.asPlaced(votersByLeader) : next;
         List<Growth.Plan> forecast = next.growthOrNone().forecast(next.shardMap(spec));
-        Rebalancing rebalancing = new Rebalancing(Holders.after(before, next.seats(), next.replicas()), resumed, room, forecast);
+        Rebalancing rebalancing =
+                new Rebalancing(Holders.after(before, next.seats(), next.replicas()), resumed, room, forecast);
         return next.placed(rebalancing.plan(targetsOf(from), next.replicas()));
     }
 
@@ -42,7 +45,9 @@ public record Planner(ClusterSpec spec, Function<ShardId, List<Integer>> votersB
     List<Roster.Target> targetsOf(Roster roster) {
         ShardMap map = roster.shardMap(spec);
         Growth growth = roster.growthOrNone();
-        Set<ShardId> coming = growth.forecast(map).stream().map(Growth.Plan::child).collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<ShardId> coming = growth.forecast(map).stream()
+                .map(Growth.Plan::child)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         List<Roster.Target> targets = new ArrayList<>();
         for (Roster.Target target : roster.targets()) {
             if (coming.remove(target.shard()) || map.has(target.shard()) || growth.hasFounded(target.shard())) {

@@ -1,11 +1,11 @@
 package clickledger.cluster.members;
 
-import java.util.HashMap;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +107,11 @@ final class Rebalancing {
                 remove(from);
                 Load to = leastStrained();
                 boolean better = byStrain.compare(to, from) < 0
- && (othersInZone(to) < othersInZone(from) || !lacksRoom(to))
- && (othersInZone(to) < othersInZone(from) || ofKind(to) < ofKind(from) || hasKin(to) || !hasKin(from))
+                        && (othersInZone(to) < othersInZone(from) || !lacksRoom(to))
+                        && (othersInZone(to) < othersInZone(from)
+                                || ofKind(to) < ofKind(from)
+                                || hasKin(to)
+                                || !hasKin(from))
                         && ((gap == 1 && (resumed.isEmpty() || isResumed(to)))
                                 || othersInZone(to) < othersInZone(from)
                                 || ofKind(from) - ofKind(to) >= gap);
@@ -145,7 +148,9 @@ final class Rebalancing {
             return loads.values().stream()
                     .filter(load -> !held.contains(load))
                     .min(Comparator.comparingLong(this::othersInZone)
-                            .thenComparing(this::lacksRoom).thenComparingInt(this::ofKind).thenComparing(load -> !hasKin(load))
+                            .thenComparing(this::lacksRoom)
+                            .thenComparingInt(this::ofKind)
+                            .thenComparing(load -> !hasKin(load))
                             .thenComparing(load -> !isResumed(load))
                             .thenComparing(byStrain))
                     .orElseThrow();

@@ -1,16 +1,17 @@
 package clickledger.cluster.members;
 
-import java.util.concurrent.CompletableFuture;
+import clickledger.cluster.config.Member;
 import clickledger.cluster.files.DiskUse;
-import clickledger.core.replica.Done;
 import clickledger.core.io.FormatGate;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import clickledger.cluster.config.Member;
-import clickledger.core.replica.ShardId;
-import clickledger.core.replica.Shards;
+import java.util.concurrent.CompletableFuture;
+
 /** What the nodes have told of their disks. One that hasn't is taken to have room, as a new machine has. */
 record Room(Map<Integer, DiskUse> byNode) {
     static final Room UNKNOWN = new Room(Map.of());
@@ -23,9 +24,11 @@ record Room(Map<Integer, DiskUse> byNode) {
                 .map(Member::id)
                 .filter(node -> roster.allows(FormatGate.DISK_USE) && shards.isUp(node))
                 .toList();
-        return Futures.each(asked, node -> shards.callNode(node, new DiskUse.Read(), TIMEOUT_MS)
-                        .thenAccept(use -> told.put(node, use))
-                        .handle((_, _) -> Done.DONE))
+        return Futures.each(
+                        asked,
+                        node -> shards.callNode(node, new DiskUse.Read(), TIMEOUT_MS)
+                                .thenAccept(use -> told.put(node, use))
+                                .handle((_, _) -> Done.DONE))
                 .thenApply(_ -> new Room(told));
     }
 
@@ -34,7 +37,10 @@ record Room(Map<Integer, DiskUse> byNode) {
         DiskUse use = byNode.get(node);
         return use == null
                 ? Long.MAX_VALUE
-                : use.spareBytes() + use.replicas().stream().mapToLong(DiskUse.OfReplica::bytes).sum();
+                : use.spareBytes()
+                        + use.replicas().stream()
+                                .mapToLong(DiskUse.OfReplica::bytes)
+                                .sum();
     }
 
     long bytesOf(ShardId shard) {

@@ -172,7 +172,11 @@ public record Roster(
 
     /** Where the shard ought to be. */
     public List<Integer> nodesOf(ShardId shard) {
-        return targets.stream().filter(target -> target.shard().equals(shard)).findAny().map(Target::nodes).orElse(List.of());
+        return targets.stream()
+                .filter(target -> target.shard().equals(shard))
+                .findAny()
+                .map(Target::nodes)
+                .orElse(List.of());
     }
 
     public Optional<Seat> find(int node) {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator asks of the control shard's leader. Each is answered with the roster that results. */
@@ -83,14 +82,15 @@ public sealed interface RosterChange extends Request<Roster> {
      */
     @Format(value = "roster.add-all", since = 3)
     record AddAll(List<Add> nodes, @Nullable Integer clickShards) implements RosterChange {
- public static final int MAX_NODES = 100;
+        public static final int MAX_NODES = 100;
 
         @Override
         public Roster applyTo(Roster roster) {
             List<Seat> seats = new ArrayList<>(roster.seats());
             int id = roster.lastId();
             for (Add node : nodes) {
-                if (Roster.active(roster.seats()).stream().noneMatch(member -> member.equals(node.member(member.id())))) {
+                if (Roster.active(roster.seats()).stream()
+                        .noneMatch(member -> member.equals(node.member(member.id())))) {
                     id = Math.max(id, node.afterId()) + 1;
                     seats.add(new Seat(node.member(id), Duty.ACTIVE));
                 }

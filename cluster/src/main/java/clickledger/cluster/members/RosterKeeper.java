@@ -42,7 +42,8 @@ public final class RosterKeeper implements Concern {
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
         lastChange = roster.version();
-        planner = new Planner(control.replica().spec(), shard -> control.replica().shards().votingNodes(shard));
+        planner = new Planner(
+                control.replica().spec(), shard -> control.replica().shards().votingNodes(shard));
         grower = new Grower(control, planner, () -> roster);
         mover = new Mover(
                 control.replica(),
@@ -80,7 +81,7 @@ public final class RosterKeeper implements Concern {
                         .readBarrier()
                         .thenCompose(_ -> catchUpFor(change))
                         .thenCompose(_ -> roomFor(renewed(change)))
-.thenCompose(room -> make(renewed(change), room))
+                        .thenCompose(room -> make(renewed(change), room))
                 : null;
     }
 

@@ -1,11 +1,12 @@
 package clickledger.cluster.members;
 
 import clickledger.cluster.config.ClusterDefinition;
-import java.util.List;
-import java.util.Map;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Map;
+
 /** Changes rosters as a control leader does that hears no other leader. */
 public final class Plans {
     private Plans() {}
@@ -16,8 +17,17 @@ public final class Plans {
     }
 
     static Planner plannerOf(Roster roster) {
-        long shards = roster.targets().stream().takeWhile(target -> target.shard().kind() == ShardId.Kind.CLICK).count();
-        Settings settings = new Settings(Map.of("shards", "" + shards, "replicas", "1"), Setting.OF_CLUSTER);
-        return new Planner(ClusterDefinition.create(settings, roster.members(), null, new byte[0], true).spec(), _ -> List.of());
+        long shards = roster.targets().stream()
+                .takeWhile(target -> target.shard().kind() == ShardId.Kind.CLICK)
+                .count();
+        long ledgers = roster.targets().stream()
+                .filter(target -> target.shard().kind() == ShardId.Kind.LEDGER)
+                .count();
+        Settings settings = new Settings(
+                Map.of("shards", "" + shards, "ledger.shards", "" + ledgers, "replicas", "1"), Setting.OF_CLUSTER);
+        return new Planner(
+                ClusterDefinition.create(settings, roster.members(), null, new byte[0], true)
+                        .spec(),
+                _ -> List.of());
     }
 }

@@ -56,7 +56,8 @@ class RosterChangeTest {
         Roster four = Plans.make(add(4), founded(3));
         assertThat(Plans.make(add(4), four)).isEqualTo(four);
         Roster leaving = Plans.make(new RosterChange.Assign(4, Duty.LEAVING), four);
-        assertThat(Plans.make(new RosterChange.Dismiss(four.version()), leaving)).isEqualTo(leaving);
+        assertThat(Plans.make(new RosterChange.Dismiss(four.version()), leaving))
+                .isEqualTo(leaving);
         Roster three = Plans.make(new RosterChange.Dismiss(leaving.version()), leaving);
         assertThat(Plans.make(new RosterChange.Assign(4, Duty.LEAVING), three)).isEqualTo(three);
         assertThat(Plans.make(add(4), three).members()).extracting(Member::id).containsExactly(1, 2, 3, 5);
@@ -91,7 +92,8 @@ class RosterChangeTest {
     void refusesToLeaveTooFewNodesOrToShareAnAddress() {
         assertThatThrownBy(() -> Plans.make(new RosterChange.Assign(1, Duty.LEAVING), founded(3)))
                 .hasMessageContaining("3 replicas need as many active nodes");
-        assertThatThrownBy(() -> Plans.make(new RosterChange.Readdress(1, "host2:1", "http://x", null, null), founded(3)))
+        assertThatThrownBy(
+                        () -> Plans.make(new RosterChange.Readdress(1, "host2:1", "http://x", null, null), founded(3)))
                 .hasMessageContaining("another node has that address");
     }
 
@@ -102,7 +104,8 @@ class RosterChangeTest {
 
         assertThat(replaced.seat(1).member().generation()).isEqualTo(1);
         assertThat(Plans.make(replace, replaced)).isEqualTo(replaced);
-        assertThatThrownBy(() -> Plans.make(new RosterChange.Readdress(1, "other:1", "http://other", null, 1), replaced))
+        assertThatThrownBy(
+                        () -> Plans.make(new RosterChange.Readdress(1, "other:1", "http://other", null, 1), replaced))
                 .hasMessageContaining("the next generation of node 1 is 2");
         Roster moved = Plans.make(new RosterChange.Readdress(1, "other:1", "http://other", null, null), replaced);
         assertThat(moved.seat(1).member().generation()).isEqualTo(1);

@@ -48,21 +48,29 @@ public final class ClickShard implements Replica {
     /** About 300 million clicks of cold ads. */
     public static final long DEFAULT_MAX_OUTBOX_BYTES = 4L << 30;
 
+    /** A replica's part of its node's memory. It may change at any time. */
+    public interface Share {
+        /** The heap for all the listings of raw clicks that it reads at once. */
+        long listingBytes();
+
+        default void divideAmong(int replicas) {}
+    }
+
     /**
      * Builds click replicas on the given storage.
      *
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
-     * @param listingBytes the heap for all the listings of raw clicks that it reads at once
      */
     public record Builder(
-            IdIndex.Factory ids,
-            VerdictStore.Factory verdicts,
-            ArchiveFormat archive,
-            long maxOutboxBytes,
-            long listingBytes)
+            IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive, long maxOutboxBytes, Share share)
             implements Factory {
         public Builder(IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive, long maxOutboxBytes) {
-            this(ids, verdicts, archive, maxOutboxBytes, Search.STEP_BYTES);
+            this(ids, verdicts, archive, maxOutboxBytes, () -> Search.STEP_BYTES);
+        }
+
+        @Override
+        public void divideMemoryAmong(int replicas) {
+            share.divideAmong(replicas);
         }
 
         @Override
@@ -147,7 +155,7 @@ public final class ClickShard implements Replica {
 
     private final ReplicaContext context;
     private final FairQueue queries;
-    private final long bytesAListing;
+    private final Share share;
     private final ClickState state;
     private final Leader leader;
     private final EarlyWrites writes;
@@ -164,7 +172,7 @@ public final class ClickShard implements Replica {
     ClickShard(ReplicaContext context, Builder parts, SavedShard saved, IdIndex.Warming index) {
         this.context = context;
         queries = new FairQueue(context.loop(), TURNS);
-        bytesAListing = parts.listingBytes() / TURNS.running();
+        share = parts.share();
         state = new ClickState(context, parts, saved, index);
         leader = new Leader(
                 context,
@@ -226,7 +234,7 @@ public final class ClickShard implements Replica {
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case Search.SelectAttempts listing ->
-                Objects.requireNonNull(searches.handle(listing.within(bytesAListing)));
+                Objects.requireNonNull(searches.handle(listing.within(share.listingBytes() / TURNS.running())));
             case ReadStory read -> stories.read(read);
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);

@@ -2,7 +2,6 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Majority;
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Checkpoint;
@@ -120,7 +119,9 @@ final class UnbornShard implements Replica {
             copy = context.inherit(inherit.parent(), inherit.seed().files(), inherit.urgent())
                     .thenCompose(_ -> context.loop().search(() -> warmIds(inherit.seed())));
         }
-        return copied != null && copied.urgent() == inherit.urgent() && copied.seed().files().equals(inherit.seed().files())
+        return copied != null
+                        && copied.urgent() == inherit.urgent()
+                        && copied.seed().files().equals(inherit.seed().files())
                 ? copy
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.OVERLOADED,

@@ -15,6 +15,9 @@ public interface Replica {
         /** The checkpoint's files are present. The store may hold others too, which the replica keeps or deletes. */
         Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint);
 
+        /** Says, again and again, how many replicas of its kind the node runs. It must not wait. */
+        default void divideMemoryAmong(int replicas) {}
+
         /**
          * The last resort for files of a checkpoint that no replica has: makes again those that follow from others.
          * It blocks, and runs while the replica is stopped. The caller checks the files afterwards.

@@ -1,7 +1,5 @@
 package clickledger.server.admin;
 
-import java.util.Collections;
-import java.util.stream.Stream;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.config.Tolerance;
@@ -19,12 +17,14 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, removes and replaces nodes. A change is answered once it is decided; the replicas move afterwards. */
@@ -71,9 +71,16 @@ public final class NodeRoutes {
             @Nullable Long version) {}
 
     /** @param clickShards to grow to in the same plan */
-    record Newcomers(@Nullable List<@Nullable Newcomer> nodes, @Nullable Integer clickShards, @Nullable Integer afterId, @Nullable Long version) {}
+    record Newcomers(
+            @Nullable List<@Nullable Newcomer> nodes,
+            @Nullable Integer clickShards,
+            @Nullable Integer afterId,
+            @Nullable Long version) {}
 
-    record Newcomer(@Nullable String peerAddress, @Nullable String url, @Nullable String zone) {}
+    record Newcomer(
+            @Nullable String peerAddress,
+            @Nullable String url,
+            @Nullable String zone) {}
 
     /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
     record Successor(
@@ -107,7 +114,10 @@ public final class NodeRoutes {
                         .audited()
                         .takes(Address.class)
                         .json(Nodes.class, this::add),
-                Route.post("/v1/nodes/add", "Add several nodes in one plan, all or none").audited().takes(Newcomers.class).json(Nodes.class, this::addAll),
+                Route.post("/v1/nodes/add", "Add several nodes in one plan, all or none")
+                        .audited()
+                        .takes(Newcomers.class)
+                        .json(Nodes.class, this::addAll),
                 Route.post("/v1/nodes/{node}/address", "Give a node's place to another machine")
                         .audited()
                         .takes(Successor.class)
@@ -138,10 +148,15 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> add(Call call, Newcomers asked) {
         List<@Nullable Newcomer> nodes = asked.nodes();
-        if (nodes == null || nodes.isEmpty() || nodes.size() > RosterChange.AddAll.MAX_NODES || nodes.stream().anyMatch(Objects::isNull)) {
+        if (nodes == null
+                || nodes.isEmpty()
+                || nodes.size() > RosterChange.AddAll.MAX_NODES
+                || nodes.stream().anyMatch(Objects::isNull)) {
             throw Problem.invalid("nodes must be a list of 1 to " + RosterChange.AddAll.MAX_NODES + " addresses");
         }
-        List<RosterChange.Add> adds = nodes.stream().map(each -> checked(Objects.requireNonNull(each))).toList();
+        List<RosterChange.Add> adds = nodes.stream()
+                .map(each -> checked(Objects.requireNonNull(each)))
+                .toList();
         int afterId = Objects.requireNonNullElse(asked.afterId(), 0);
         if (afterId < 0 || afterId > Setting.MAX_NODE_ID - adds.size()) {
             throw Problem.invalid("after_id must be from 0 to " + (Setting.MAX_NODE_ID - adds.size()));
@@ -152,7 +167,8 @@ public final class NodeRoutes {
                 throw Problem.conflict(
                         "the cluster has forgotten node " + afterId + "; finish the upgrade before adding one");
             }
-            List<RosterChange.Add> numbered = adds.stream().map(add -> skips ? add.after(afterId) : add).toList();
+            List<RosterChange.Add> numbered =
+                    adds.stream().map(add -> skips ? add.after(afterId) : add).toList();
             Integer shards = asked.clickShards();
             if (adds.size() == 1 && shards == null) {
                 return audited(call, numbered.getFirst(), asked.version());
@@ -161,7 +177,10 @@ public final class NodeRoutes {
                 throw Problem.conflict("until the upgrade is finished, add one node at a time, and no shards");
             }
             if (shards != null) {
-                long active = Stream.concat(activeAddresses(roster), adds.stream().map(RosterChange.Add::peerAddress)).distinct().count();
+                long active = Stream.concat(
+                                activeAddresses(roster), adds.stream().map(RosterChange.Add::peerAddress))
+                        .distinct()
+                        .count();
                 shards = checkedShards(shards, roster, active);
             }
             return audited(call, new RosterChange.AddAll(numbered, shards), asked.version());
@@ -213,7 +232,8 @@ public final class NodeRoutes {
     private CompletableFuture<Nodes> setShards(Call call) {
         ShardCount count = call.json(ShardCount.class);
         return read().thenCompose(roster -> {
-            int shards = checkedShards(count.clickShards(), roster, activeAddresses(roster).count());
+            int shards = checkedShards(
+                    count.clickShards(), roster, activeAddresses(roster).count());
             return audited(call, new RosterChange.WantClickShards(shards), count.version());
         });
     }
@@ -230,7 +250,9 @@ public final class NodeRoutes {
     }
 
     private static Stream<String> activeAddresses(Roster roster) {
-        return roster.seats().stream().filter(seat -> seat.duty() == Roster.Duty.ACTIVE).map(seat -> seat.member().peerAddress());
+        return roster.seats().stream()
+                .filter(seat -> seat.duty() == Roster.Duty.ACTIVE)
+                .map(seat -> seat.member().peerAddress());
     }
 
     private static int nodeId(Call call) {

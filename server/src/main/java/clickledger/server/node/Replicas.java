@@ -31,15 +31,7 @@ public final class Replicas {
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
         return switch (shard.kind()) {
-            case CLICK ->
-                new ClickShard.Builder(
-                        SegmentedIdIndex.factory(
-                                config.idBytes() / clickReplicasPerNode(config),
-                                sharedHeapBytes(config) * 3 / 8 / clickReplicasPerNode(config)),
-                        RunVerdictStore.factory(Migration::verdictHistory),
-                        new ParquetArchive(),
-                        ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
-                        config.heapBytes() / 8 / clickReplicasPerNode(config));
+            case CLICK -> clicks(new ClickShare(config));
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, ledgerLimits(config));
             case CONTROL ->
                 ControlReplica.factory(
@@ -54,21 +46,58 @@ public final class Replicas {
         };
     }
 
+    private static final class ClickShare implements ClickShard.Share {
+        private final long heapBytes;
+        private final long idBytes;
+        private volatile int replicas;
+
+        ClickShare(NodeConfig config) {
+            heapBytes = config.heapBytes();
+            idBytes = config.idBytes();
+            replicas = replicasPerNode(config, ShardId.Kind.CLICK);
+        }
+
+        @Override
+        public void divideAmong(int running) {
+            replicas = running;
+        }
+
+        @Override
+        public long listingBytes() {
+            return heapBytes / 8 / replicas;
+        }
+
+        long tableBytes() {
+            return idBytes / replicas;
+        }
+
+        long segmentBytes() {
+            int among = replicas;
+            return sharedHeapBytes(heapBytes, among) * 3 / 8 / among;
+        }
+    }
+
+    private static Replica.Factory clicks(ClickShare share) {
+        return new ClickShard.Builder(
+                SegmentedIdIndex.factory(share::tableBytes, share::segmentBytes),
+                RunVerdictStore.factory(Migration::verdictHistory),
+                new ParquetArchive(),
+                ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+                share);
+    }
+
     private static LedgerLimits ledgerLimits(NodeConfig config) {
-        return LedgerLimits.forHeap(sharedHeapBytes(config), replicasPerNode(config, ShardId.Kind.LEDGER));
+        return LedgerLimits.forHeap(
+                sharedHeapBytes(config.heapBytes(), replicasPerNode(config, ShardId.Kind.CLICK)),
+                replicasPerNode(config, ShardId.Kind.LEDGER));
     }
 
     /** What the shares of segments and of ledgers are taken from. They would not fit a small heap beside the fixed needs. */
-    private static long sharedHeapBytes(NodeConfig config) {
-        long fixedBytes = FIXED_NODE_BYTES + FIXED_REPLICA_BYTES * clickReplicasPerNode(config);
-        return Math.max(config.heapBytes() / 4, config.heapBytes() - fixedBytes);
+    private static long sharedHeapBytes(long heapBytes, int clickReplicas) {
+        return Math.max(heapBytes / 4, heapBytes - FIXED_NODE_BYTES - FIXED_REPLICA_BYTES * clickReplicas);
     }
 
-    private static int clickReplicasPerNode(NodeConfig config) {
-        return replicasPerNode(config, ShardId.Kind.CLICK);
-    }
-
-    /** It counts the click shards that are yet to be born, since a running replica keeps its share. */
+    /** What a replica starts with. It counts the click shards that are yet to be born. */
     private static int replicasPerNode(NodeConfig config, ShardId.Kind kind) {
         try {
             Roster roster = RosterCopy.read(config);

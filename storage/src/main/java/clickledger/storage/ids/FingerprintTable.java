@@ -5,6 +5,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,7 @@ final class FingerprintTable {
     }
 
     private final FileStore store;
-    private final long budgetBytes;
+    private final LongSupplier budget;
     private final int maxPartLines;
 
     /** Held throughout an update. Only its holder changes the table, and so it may read without the other lock. */
@@ -113,6 +114,7 @@ final class FingerprintTable {
 
     private final IdSlice slice = new IdSlice();
     private Live live;
+    private long budgetBytes;
     private long roomIds;
     private long spills;
 
@@ -130,10 +132,11 @@ final class FingerprintTable {
     private volatile long memoryBytes;
     private volatile boolean closed;
 
-    FingerprintTable(Live live, FileStore store, long budgetBytes, int maxPartLines) {
+    FingerprintTable(Live live, FileStore store, LongSupplier budget, int maxPartLines) {
         this.live = live;
         this.store = store;
-        this.budgetBytes = budgetBytes;
+        this.budget = budget;
+        budgetBytes = budget.getAsLong();
         this.maxPartLines = maxPartLines;
         replace(HashRange.ALL, live.newIds(live.first()), 0);
         end = live.end();
@@ -165,6 +168,8 @@ final class FingerprintTable {
                 return;
             }
             live = now;
+            long formerBudgetBytes = budgetBytes;
+            budgetBytes = budget.getAsLong();
             long wantedBytes = memoryBytes + ROOM_BYTES_PER_ID * now.recentIds();
             roomIds = wantedBytes <= budgetBytes ? now.recentIds() : 0;
             for (int at = 0; at < parts.length; ) {
@@ -172,7 +177,11 @@ final class FingerprintTable {
                     return;
                 }
                 Part part = parts[at];
-                update(part);
+                if (budgetBytes < formerBudgetBytes && memoryBytes > budgetBytes && part.spilled == null) {
+                    rebuild(part, part.ids() + (live.newIds(part.end) >> part.range.depth()));
+                } else {
+                    update(part);
+                }
                 at = part.range.lastBucket(depth) + 1;
             }
             end = now.end();

@@ -20,6 +20,7 @@ import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,19 @@ public final class SegmentedIdIndex implements IdIndex {
     private static final int MAX_UNTABLED = 4;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {}
+    record Settings(
+            int segmentRows,
+            LongSupplier tableBudgetBytes,
+            LongSupplier bufferBudgetBytes,
+            IdHash hash,
+            int maxPartLines) {
+        Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {
+            this(segmentRows, () -> tableBudgetBytes, () -> bufferBudgetBytes, hash, maxPartLines);
+        }
+    }
 
     private final int segmentRows;
-    private final long segmentMemoryBytes;
+    private final LongSupplier bufferBudgetBytes;
     private final IdHash hash;
     private final ArchivedRows archive;
     private final Segments segments;
@@ -69,8 +79,7 @@ public final class SegmentedIdIndex implements IdIndex {
             @Nullable FingerprintTable warmed) {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
-        segmentMemoryBytes =
-                Math.max(Segments.MIN_BUDGET_BYTES, settings.bufferBudgetBytes()) / (Segments.MAX_UNWRITTEN + 1);
+        bufferBudgetBytes = settings.bufferBudgetBytes();
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
         segments.deleteOrphans(state, warmed != null);
@@ -82,17 +91,21 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     /**
-     * Opens indexes that each keep to a memory budget.
+     * Opens indexes that each keep to a memory budget. They follow a change of it by their next checkpoint.
      *
      * @param tableBudgetBytes for each index's table, off the heap; at 4.5 bytes an id in the horizon it runs at full
      *     speed. Half a byte an id is needed whatever the budget
      * @param bufferBudgetBytes for its segments, on the heap. One is full at a quarter of it, since three more may be unwritten
      */
-    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
+    public static Factory factory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes) {
         return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes);
     }
 
-    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes) implements Factory {
+    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
+        return factory(() -> tableBudgetBytes, () -> bufferBudgetBytes);
+    }
+
+    private record BudgetedFactory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes) implements Factory {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
@@ -222,13 +235,17 @@ public final class SegmentedIdIndex implements IdIndex {
         long bytes = (long) segments.open().sizeBytes() + moreBytes;
         return rows >= segmentRows
                 || bytes >= byteShare * MAX_SEGMENT_BYTES
-                || bytes + rows * ROW_OVERHEAD_BYTES >= byteShare * segmentMemoryBytes;
+                || bytes + rows * ROW_OVERHEAD_BYTES >= byteShare * segmentMemoryBytes();
+    }
+
+    private long segmentMemoryBytes() {
+        return Math.max(Segments.MIN_BUDGET_BYTES, bufferBudgetBytes.getAsLong()) / (Segments.MAX_UNWRITTEN + 1);
     }
 
     /** The entry that fills a segment takes it past its share by a quarter at most. */
     @Override
     public int maxJoinedBytes() {
-        return (int) Math.min(MAX_JOINED_BYTES, segmentMemoryBytes / 4);
+        return (int) Math.min(MAX_JOINED_BYTES, segmentMemoryBytes() / 4);
     }
 
     @Override

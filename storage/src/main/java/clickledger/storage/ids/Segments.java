@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's open segment and its rolled ones, and how long each keeps its memory and its files. On the loop only. */
@@ -29,7 +30,7 @@ final class Segments {
 
     private final FileStore store;
     private final ArchivedRows archive;
-    private final long bufferBudgetBytes;
+    private final LongSupplier bufferBudgetBytes;
 
     /** Replaced, never changed, so that checkpoints and history can share it. */
     private List<Segment> rolled;
@@ -43,7 +44,7 @@ final class Segments {
     /** The first segment of the newest durable checkpoint. Locators before it are deleted. */
     private long firstSaved;
 
-    Segments(FileStore store, ArchivedRows archive, IndexState state, long bufferBudgetBytes) {
+    Segments(FileStore store, ArchivedRows archive, IndexState state, LongSupplier bufferBudgetBytes) {
         this.store = store;
         this.archive = archive;
         this.bufferBudgetBytes = bufferBudgetBytes;
@@ -159,7 +160,7 @@ final class Segments {
         if (!open.needsNextSoon()) {
             return null;
         }
-        long roomBytes = bufferBudgetBytes - 2 * open.memoryBytes();
+        long roomBytes = bufferBudgetBytes.getAsLong() - 2 * open.memoryBytes();
         while (bufferBytes() > roomBytes
                 && firstBuffered < open.number()
                 && get(firstBuffered).canDropBuffer()) {
@@ -249,12 +250,14 @@ final class Segments {
     /** The entry that fills a segment may take it well past its share, so the budget can be used up by fewer than are allowed. */
     private boolean mustWriteOldest() {
         long buffered = open.number() - firstBuffered;
-        return (buffered > MAX_UNWRITTEN && bufferBytes() > bufferBudgetBytes)
-                || (buffered > 1 && bufferBytes() + open.memoryBytes() > Math.max(bufferBudgetBytes, MIN_BUDGET_BYTES));
+        return (buffered > MAX_UNWRITTEN && bufferBytes() > bufferBudgetBytes.getAsLong())
+                || (buffered > 1
+                        && bufferBytes() + open.memoryBytes()
+                                > Math.max(bufferBudgetBytes.getAsLong(), MIN_BUDGET_BYTES));
     }
 
     private boolean hasTooManyBuffers() {
-        return bufferBytes() > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED;
+        return bufferBytes() > bufferBudgetBytes.getAsLong() || open.number() - firstBuffered > MAX_BUFFERED;
     }
 
     /** Call it once, before anything is written. */

@@ -28,7 +28,7 @@ class ListingMemoryTest {
                         RunVerdictStore.FACTORY,
                         new ParquetArchive(),
                         ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
-                        READS_AT_ONCE * 100L * Search.ATTEMPT_BYTES));
+                        () -> READS_AT_ONCE * 100L * Search.ATTEMPT_BYTES));
         shard.store(Samples.coldClicks("c", 250));
         ClickFilter all = new ClickFilter(null, null, null, START_MS - DAY_MS, START_MS + DAY_MS);
 

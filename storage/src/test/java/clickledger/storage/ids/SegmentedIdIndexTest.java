@@ -29,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -293,6 +294,25 @@ class SegmentedIdIndexTest {
         assertTrue(checked.index.tableBytes() < 130_000, checked.index.tableBytes() + " bytes");
         assertFalse(checked.names(".spill").isEmpty());
         checked.names(".spill").forEach(name -> checked.files.bytes(name)[100] ^= 1);
+        checked.checkAllIds();
+    }
+
+    @Test
+    void aTableGivesMemoryBackWhenItsBudgetFalls() throws Exception {
+        AtomicLong budgetBytes = new AtomicLong(1 << 20);
+        checked.close();
+        checked = new CheckedIndex(
+                new SegmentedIdIndex.Settings(5000, budgetBytes::get, () -> 12_500, new IdHash(7), 1024));
+        for (int segment = 0; segment < 30; segment++) {
+            appendNew(5000);
+        }
+        checked.checkpoint();
+        assertTrue(checked.index.tableBytes() > 400_000, checked.index.tableBytes() + " bytes");
+
+        budgetBytes.set(87_500);
+        checked.checkpoint();
+
+        assertTrue(checked.index.tableBytes() < 130_000, checked.index.tableBytes() + " bytes");
         checked.checkAllIds();
     }
 
