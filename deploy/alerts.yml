@@ -186,6 +186,22 @@ groups:
           summary: "Clients refuse {{ $labels.instance }}, because its certificate has expired or is not valid yet."
           runbook: docs/runbooks.md#certificateinvalid
 
+      - alert: OffloadCopiesMissing
+        expr: max(clickledger_offload_copies_missing) == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Some offloaded files have fewer than two sound copies."
+          runbook: docs/runbooks.md#offloadcopiesmissing
+
+      - alert: OffloadFailing
+        expr: clickledger_offload_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} can't use a bucket of old days, or can't offload."
+          runbook: docs/runbooks.md#offloadfailing
+
       - alert: BackupBehind
         expr: time() - max(clickledger_backup_complete_through_seconds) > 3 * max(clickledger_backup_interval_seconds > 0)
         for: 5m

@@ -38,6 +38,8 @@ tests:
       - {series: 'clickledger_backup_complete_through_seconds', values: 0+60x30}
       - {series: 'clickledger_backup_interval_seconds', values: 90x30}
       - {series: 'clickledger_backup_failing', values: 0x30}
+      - {series: 'clickledger_offload_failing', values: 0x30}
+      - {series: 'clickledger_offload_copies_missing', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
     promql_expr_test:
@@ -81,6 +83,8 @@ tests:
       - {series: 'clickledger_backup_complete_through_seconds', values: 0x30}
       - {series: 'clickledger_backup_interval_seconds', values: 90x30}
       - {series: 'clickledger_backup_failing', values: 1x30}
+      - {series: 'clickledger_offload_failing', values: 1x30}
+      - {series: 'clickledger_offload_copies_missing', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
@@ -94,6 +98,8 @@ tests:
           - {labels: '{alertname="ConfirmationsSlow"}', value: 1}
           - {labels: '{alertname="ClicksRejected"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="OffloadFailing"}', value: 1}
+          - {labels: '{alertname="OffloadCopiesMissing"}', value: 1}
           - {labels: '{alertname="NodeSlow"}', value: 1}
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
           - {labels: '{alertname="ElectionsFrequent"}', value: 1}

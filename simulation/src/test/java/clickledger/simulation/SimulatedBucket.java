@@ -74,13 +74,21 @@ record SimulatedBucket(BlobStore objects, Runnable pause, BooleanSupplier fails)
     }
 
     @Override
+    public Optional<byte[]> get(String key, long offset, int length) throws IOException {
+        return call(() -> objects.get(key, offset, length)).map(this::mayFlipBit);
+    }
+
+    @Override
     public void read(String key, long sizeBytes, OutputStream into) throws IOException {
-        byte[] content =
-                get(key).orElseThrow(() -> new IOException(key + " has gone")).clone();
+        into.write(mayFlipBit(get(key).orElseThrow(() -> new IOException(key + " has gone"))));
+    }
+
+    private byte[] mayFlipBit(byte[] sound) {
+        byte[] content = sound.clone();
         if (content.length > 0 && fails.getAsBoolean()) {
             content[content.length / 2] ^= 1;
         }
-        into.write(content);
+        return content;
     }
 
     @Override

@@ -21,9 +21,11 @@ public record Look(@Nullable JsonNode health, @Nullable String problem) {
         return excused ? new Look(health, null) : this;
     }
 
-    /** Nor must the backups, since a change of {@code backup.url} takes a restart of each node. Their check comes last. */
-    Look withoutBackups() {
-        return problem != null && problem.startsWith("not backup") ? new Look(health, null) : this;
+    /** Nor must the buckets, since a change of a URL takes a restart of each node. Their checks come last. */
+    Look withoutBuckets() {
+        return problem != null && (problem.startsWith("not backup") || problem.startsWith("not offload"))
+                ? new Look(health, null)
+                : this;
     }
 
     public static Look at(ClickLedgerClient client) {

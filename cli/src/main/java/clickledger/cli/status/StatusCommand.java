@@ -40,7 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
             converter = DurationConverter.class,
             paramLabel = "DURATION",
             description =
-                    "Wait until the cluster is healthy, its backups aside, at most this long (${FALLBACK-VALUE}).")
+                    "Wait until the cluster is healthy, its buckets aside, at most this long (${FALLBACK-VALUE}).")
     private @Nullable Duration wait;
 
     private @Nullable JsonNode reported;
@@ -53,7 +53,7 @@ public final class StatusCommand implements Callable<Integer> {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
                 Look look = wait == null
                         ? Look.at(client)
-                        : Look.at(client).withoutLateSealAmidUpgrade().withoutBackups();
+                        : Look.at(client).withoutLateSealAmidUpgrade().withoutBuckets();
                 boolean last =
                         wait == null ? !watch : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
                 if (look.health() != null && (watch || last)) {

@@ -56,6 +56,16 @@ record StatusPrinter(
                     age.isNumber() ? age.longValue() / 1000 + " s old," : "none is known yet",
                     backup.get("url").stringValue());
         }
+        if (health.at("/offload/through_period").isString()) {
+            output.line(
+                    "%-11s up to %s, in %s",
+                    "offloaded",
+                    health.at("/offload/through_period").stringValue(),
+                    health.at("/offload/buckets")
+                            .valueStream()
+                            .map(JsonNode::stringValue)
+                            .collect(Collectors.joining(" and ")));
+        }
         if (!health.at("/upgrade/state").stringValue("none").equals("none")) {
             output.line("%-11s %s", "upgrade", UpgradeCommand.summary(health.get("upgrade")));
         }

@@ -8,6 +8,7 @@ import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
@@ -180,6 +181,8 @@ public final class Backup {
     private void coverMapOf(Checkpoint control) {
         ControlSnapshot.savedBy(RosterKeeper.NAME, control)
                 .ifPresent(roster -> cover(Wire.decode(roster, Roster.class).shardMap(spec)));
+        Offloaded offloaded = ControlSnapshot.offloaded(control);
+        shards.values().forEach(shard -> shard.leaveOut(offloaded));
     }
 
     private void cover(ShardMap current) {

@@ -91,7 +91,7 @@ final class BackupScrub {
     }
 
     private boolean read(NamedFile named) {
-        leftBytes -= Math.max(named.file().sizeBytes(), MIN_FILE_BYTES);
+        leftBytes -= backup.leavesOut(named) ? 0 : Math.max(named.file().sizeBytes(), MIN_FILE_BYTES);
         return backup.verify(named);
     }
 }

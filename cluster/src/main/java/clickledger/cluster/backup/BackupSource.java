@@ -1,10 +1,12 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,13 @@ public interface BackupSource {
      * @throws java.io.FileNotFoundException if the node says that it has no such file
      */
     byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException;
+
+    /** All its pieces. */
+    default void download(ShardId shard, int node, FileRef file, OutputStream out) throws IOException {
+        for (long offset = 0; offset < file.sizeBytes(); offset += RemoteReplica.PIECE_BYTES) {
+            out.write(piece(shard, node, file, offset));
+        }
+    }
 
     /** Makes the click shards keep the batches that they deliver. It replaces any earlier hold. */
     void hold(Duration time);

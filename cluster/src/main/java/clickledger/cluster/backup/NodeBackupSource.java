@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** For the backups that a node takes. Any call throws a {@link CancellationException} once that is no longer its duty. */
-final class NodeBackupSource extends ShardsBackupSource {
+public final class NodeBackupSource extends ShardsBackupSource {
     private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(15);
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final int MAX_SHARDS_AT_ONCE = 4;
@@ -26,7 +26,7 @@ final class NodeBackupSource extends ShardsBackupSource {
     private final int self;
     private final BooleanSupplier isOnDuty;
 
-    NodeBackupSource(ClusterSpec spec, Shards shards, int self, BooleanSupplier isOnDuty) {
+    public NodeBackupSource(ClusterSpec spec, Shards shards, int self, BooleanSupplier isOnDuty) {
         super(spec, shards);
         this.self = self;
         this.isOnDuty = isOnDuty;

@@ -6,6 +6,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.Seeding;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
@@ -21,6 +22,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.migration.Migration;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenTable;
@@ -56,6 +58,12 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         String chosen = name == null ? folder.newest() : name;
         Snapshot snapshot = folder.read(chosen);
         Migration.requireRestorable(snapshot);
+        Offloaded offloaded = ControlSnapshot.offloaded(snapshot.of(ShardId.CONTROL));
+        if (!offloaded.isEmpty() && !settings.containsKey(Setting.OFFLOAD_URL.name())) {
+            throw new ConfigException(
+                    "the old days of snapshot " + chosen + " are in " + String.join(" and ", offloaded.stores())
+                            + ", so the new nodes need the settings offload.url and offload.mirror");
+        }
         return new Restore(folder, chosen, snapshot);
     }
 
@@ -65,7 +73,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         if (origin == null) {
             throw new ConfigException(config.configDir() + " was not written by init --from-backup");
         }
-        Restore restore = of(folder, origin.snapshot(), Map.of());
+        Restore restore = of(folder, origin.snapshot(), config.settings().texts(Setting.OF_NODE));
         if (!restore.snapshot().spec().clusterId().equals(origin.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
@@ -137,12 +145,19 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         }
     }
 
+    private Offloaded offloaded() {
+        return ControlSnapshot.offloaded(snapshot.of(ShardId.CONTROL));
+    }
+
     private void readThrough(List<ShardId> shards) throws IOException {
+        Offloaded offloaded = offloaded();
         for (ShardId shard : shards) {
             BackedUpFiles backedUp = folder.files(shard);
             for (FileRef listed : snapshot.of(shard).files()) {
-                backedUp.check(listed);
-                for (FileRef named : backedUp.namedBy(listed)) {
+                if (!new NamedFile(listed, listed).isIn(offloaded, shard)) {
+                    backedUp.check(listed);
+                }
+                for (FileRef named : offloaded.covers(shard, listed) ? List.<FileRef>of() : backedUp.namedBy(listed)) {
                     backedUp.check(named);
                 }
             }
@@ -183,6 +198,8 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             check(seeding.shards());
         }
         seeding.begin(diskId);
+        Offloaded offloaded = offloaded();
+        OffloadTier.seed(seeding.data(), offloaded);
         SealedFiles sealed = new SealedFiles(snapshot);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
@@ -192,6 +209,9 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                 checkpoint.files().forEach(listed -> due.add(new NamedFile(listed, listed)));
                 while (!due.isEmpty()) {
                     NamedFile next = due.removeFirst();
+                    if (next.isIn(offloaded, shard)) {
+                        continue;
+                    }
                     FileRef file = next.file();
                     if (copy(backedUp, file, store, sealed.contains(shard, next) || ClickShard.canRebuild(file))) {
                         placing.place(shard, next.listed(), file);

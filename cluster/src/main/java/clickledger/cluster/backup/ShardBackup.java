@@ -1,17 +1,16 @@
 package clickledger.cluster.backup;
 
 import clickledger.cluster.files.NamedFile;
-import clickledger.cluster.files.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import java.io.ByteArrayOutputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +48,7 @@ final class ShardBackup {
     private final Map<Integer, Integer> failuresByNode = new HashMap<>();
     private @Nullable String problem;
     private String lastFailure = "";
+    private Offloaded offloaded = Offloaded.NONE;
     private long copiedFiles;
     private long copiedBytes;
 
@@ -65,6 +65,16 @@ final class ShardBackup {
         for (int i = OLD_PARTS_LOOKED_AT; i < parts.size(); i++) {
             whole.add(parts.get((int) ((number * OLD_PARTS_LOOKED_AT + i) % parts.size())));
         }
+    }
+
+    /** A snapshot needs none of the files that its control shard knows to be offloaded. */
+    void leaveOut(Offloaded files) {
+        offloaded = files;
+        lacking.removeIf(this::leavesOut);
+    }
+
+    boolean leavesOut(NamedFile named) {
+        return named.isIn(offloaded, files.shard());
     }
 
     /** It goes on past a file that it can't get. Unless the cluster has lost that too, it says why it could not get the first. */
@@ -100,7 +110,7 @@ final class ShardBackup {
 
     /** Reads a file through, and copies it again if need be. Says whether the folder now has it. */
     boolean verify(NamedFile named) {
-        boolean has = files.has(named.file(), true) || download(named.file());
+        boolean has = leavesOut(named) || files.has(named.file(), true) || download(named.file());
         if (has) {
             lacking.remove(named);
         } else {
@@ -130,7 +140,7 @@ final class ShardBackup {
             FileStore memory = new MemoryFileStore();
             try (FileStore.Sink sink = memory.create(file.name())) {
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
-                download(node, file, content);
+                source.download(files.shard(), node, file, content);
                 sink.write(content.toByteArray());
                 if (!sink.finish().equals(file)) {
                     throw new DamagedFileException(file.name(), "node " + node + " has other bytes in it");
@@ -183,7 +193,7 @@ final class ShardBackup {
 
     /** Says whether that is all that can be done for it. */
     private boolean get(NamedFile named) {
-        if (files.has(named.file(), recheck) || download(named.file())) {
+        if (leavesOut(named) || files.has(named.file(), recheck) || download(named.file())) {
             lacking.remove(named);
             return true;
         }
@@ -223,7 +233,7 @@ final class ShardBackup {
                 if (!file.name().endsWith(FileStore.ARCHIVE_SUFFIX)) {
                     added.add(file);
                 }
-                files.add(file, out -> download(node, file, out));
+                files.add(file, out -> source.download(files.shard(), node, file, out));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
                 return true;
@@ -236,11 +246,5 @@ final class ShardBackup {
             }
         }
         return false;
-    }
-
-    private void download(int node, FileRef file, OutputStream out) throws IOException {
-        for (long offset = 0; offset < file.sizeBytes(); offset += RemoteReplica.PIECE_BYTES) {
-            out.write(source.piece(files.shard(), node, file, offset));
-        }
     }
 }

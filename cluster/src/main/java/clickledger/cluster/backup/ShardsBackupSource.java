@@ -7,6 +7,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
@@ -39,6 +40,10 @@ public abstract class ShardsBackupSource implements BackupSource {
     /** Makes the call again for as long as a failover may take. */
     protected abstract <R> R repeated(Supplier<CompletableFuture<R>> call);
 
+    public <R> R askControl(Request<R> request) {
+        return repeated(() -> shards.callLeader(ShardId.CONTROL, request, TIMEOUT_MS));
+    }
+
     protected List<ShardId> clickShards() {
         return shards.heardMap().orElseGet(spec::initialMap).clickShards();
     }
@@ -50,9 +55,7 @@ public abstract class ShardsBackupSource implements BackupSource {
 
     @Override
     public Optional<String> sealHash(int period) {
-        return repeated(() -> shards.callLeader(ShardId.CONTROL, new ListPeriods(period, 1), TIMEOUT_MS))
-                .periods()
-                .stream()
+        return askControl(new ListPeriods(period, 1)).periods().stream()
                 .findFirst()
                 .map(PeriodStatus::seal)
                 .map(Seal::hash);

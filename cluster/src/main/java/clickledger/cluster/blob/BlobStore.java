@@ -35,6 +35,9 @@ public interface BlobStore extends AutoCloseable {
     /** A small object, or nothing if there is none. */
     Optional<byte[]> get(String key) throws IOException;
 
+    /** A piece of an object, unchecked. It is shorter or absent if the object is. */
+    Optional<byte[]> get(String key, long offset, int length) throws IOException;
+
     /** All of an object of that size, unchecked. */
     void read(String key, long sizeBytes, OutputStream into) throws IOException;
 
@@ -64,7 +67,7 @@ public interface BlobStore extends AutoCloseable {
     /** Stores the object only if the source gives exactly that file, and otherwise throws {@link DamagedFileException}. */
     default void upload(String key, FileRef file, Source source) throws IOException {
         try (FileStore.Sink sink = create(key)) {
-            copyChecked(key, file, source, sink);
+            copyChecked(describe(key), file, source, sink);
             sink.finish();
         }
     }
@@ -75,10 +78,11 @@ public interface BlobStore extends AutoCloseable {
         if (sizeBytes != file.sizeBytes()) {
             throw new DamagedFileException(describe(key), sizeBytes < 0 ? "it is missing" : "it has another size");
         }
-        copyChecked(key, file, out -> read(key, sizeBytes, out), into);
+        copyChecked(describe(key), file, out -> read(key, sizeBytes, out), into);
     }
 
-    private void copyChecked(String key, FileRef file, Source source, OutputStream into) throws IOException {
+    /** Throws {@link DamagedFileException} for {@code what} unless the source gives exactly that file. */
+    static void copyChecked(String what, FileRef file, Source source, OutputStream into) throws IOException {
         var checked = new CheckedOutputStream(into, new CRC32C()) {
             long sizeBytes;
 
@@ -95,7 +99,7 @@ public interface BlobStore extends AutoCloseable {
         };
         source.writeTo(checked);
         if (checked.sizeBytes != file.sizeBytes() || (int) checked.getChecksum().getValue() != file.crc32c()) {
-            throw new DamagedFileException(describe(key), "it fails its checksum");
+            throw new DamagedFileException(what, "it fails its checksum");
         }
     }
 }

@@ -78,6 +78,14 @@ public final class FolderBlobStore implements BlobStore {
     }
 
     @Override
+    public Optional<byte[]> get(String key, long offset, int length) throws IOException {
+        long leftBytes = sizeBytes(key) - offset;
+        return leftBytes <= 0
+                ? Optional.empty()
+                : Optional.of(disk.read(key, offset, (int) Math.min(length, leftBytes)));
+    }
+
+    @Override
     public void read(String key, long sizeBytes, OutputStream into) throws IOException {
         for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
             into.write(disk.read(key, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset)));

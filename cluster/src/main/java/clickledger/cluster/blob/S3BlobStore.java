@@ -34,6 +34,7 @@ public final class S3BlobStore implements BlobStore {
     private static final int PART_BYTES = 8 << 20;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final BucketUrl url;
     private final String bucket;
@@ -83,6 +84,23 @@ public final class S3BlobStore implements BlobStore {
                 key,
                 () -> s3.getObjectAsBytes(get -> get.bucket(bucket).key(full(key)))
                         .asByteArrayUnsafe());
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length) throws IOException {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return unlessAbsent(key, () -> {
+            try {
+                return s3.getObjectAsBytes(
+                                get -> get.bucket(bucket).key(full(key)).range(range))
+                        .asByteArrayUnsafe();
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return new byte[0];
+                }
+                throw e;
+            }
+        });
     }
 
     @Override

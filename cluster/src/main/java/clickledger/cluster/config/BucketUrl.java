@@ -61,6 +61,21 @@ public record BucketUrl(
                 credentials);
     }
 
+    /** Where it is, whatever the region and the credentials. */
+    public String address() {
+        return endpoint == null ? toString() : this + " at " + endpoint.getAuthority();
+    }
+
+    public boolean sharesBucketWith(BucketUrl other) {
+        return new BucketUrl(bucket, other.prefix, null, endpoint, null)
+                .address()
+                .equals(other.address());
+    }
+
+    public boolean overlaps(BucketUrl other) {
+        return sharesBucketWith(other) && (prefix.startsWith(other.prefix) || other.prefix.startsWith(prefix));
+    }
+
     private static @Nullable String option(Map<String, List<String>> options, String name) {
         List<String> values = options.get(name);
         return values == null ? null : values.getFirst();

@@ -26,6 +26,10 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     private static final long MAX_HEAP_BYTES = 4L << 30;
     public static final String SETTINGS_FILE = "node.properties";
 
+    public NodeConfig {
+        requireSeparateBuckets(settings);
+    }
+
     /** Whether the folder has both files that {@link #read} needs. */
     public static boolean isIn(Path configDir) {
         return Files.exists(configDir.resolve(ClusterDefinition.FILE))
@@ -84,6 +88,20 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
                     + e.getMessage() + "); use one such as ext4 or XFS");
         } finally {
             Files.delete(probe);
+        }
+    }
+
+    private static void requireSeparateBuckets(Settings settings) {
+        List<BucketUrl> urls = settings.offloadUrls();
+        if (!urls.isEmpty() && urls.getFirst().sharesBucketWith(urls.getLast())) {
+            throw new ConfigException("settings offload.url and offload.mirror must both be given, and name different"
+                    + " buckets, since they will hold the only copies of old days");
+        }
+        if (settings.find(Setting.BACKUP_URL)
+                .filter(backups -> urls.stream().anyMatch(backups::overlaps))
+                .isPresent()) {
+            throw new ConfigException(
+                    "setting backup.url needs a prefix apart from offload.url and offload.mirror, since backups are pruned");
         }
     }
 

@@ -59,14 +59,17 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
 
-    public static final Setting<BucketUrl> BACKUP_URL =
-            new Setting<>("backup.url", "", BucketUrl.FORM, Setting::bucketUrl);
+    public static final Setting<BucketUrl> BACKUP_URL = bucket("backup.url");
     public static final Setting<Duration> BACKUP_INTERVAL = new Setting<>(
             "backup.interval",
             "90s",
             "a duration such as 90s, from 1s to 1d",
             text -> SettingText.within(SettingText.duration(text), Duration.ofSeconds(1), Duration.ofDays(1)));
     public static final Setting<Integer> BACKUP_KEEP = number("backup.keep", "5", 1, 1000);
+
+    public static final Setting<BucketUrl> OFFLOAD_URL = bucket("offload.url");
+    public static final Setting<BucketUrl> OFFLOAD_MIRROR = bucket("offload.mirror");
+    public static final Setting<Long> OFFLOAD_CACHE = bytes("offload.cache", "64g", "64m");
 
     /** Fixed when the cluster is created. */
     public static final List<Setting<?>> OF_CLUSTER = List.of(
@@ -103,6 +106,9 @@ public record Setting<T>(String name, String fallback, String expected, Function
             COPY_RATE,
             SCRUB_RATE,
             SLOW_MS,
+            OFFLOAD_URL,
+            OFFLOAD_MIRROR,
+            OFFLOAD_CACHE,
             BACKUP_URL,
             BACKUP_INTERVAL,
             BACKUP_KEEP);
@@ -134,12 +140,14 @@ public record Setting<T>(String name, String fallback, String expected, Function
     }
 
     /** Its refusal doesn't repeat the text, where someone may have put a secret. */
-    private static BucketUrl bucketUrl(String text) {
-        try {
-            return BucketUrl.parse(text);
-        } catch (IllegalArgumentException e) {
-            throw new ConfigException("setting " + BACKUP_URL.name() + " is wrong: " + e.getMessage());
-        }
+    private static Setting<BucketUrl> bucket(String name) {
+        return new Setting<>(name, "", BucketUrl.FORM, text -> {
+            try {
+                return BucketUrl.parse(text);
+            } catch (IllegalArgumentException e) {
+                throw new ConfigException("setting " + name + " is wrong: " + e.getMessage());
+            }
+        });
     }
 
     private static Setting<Integer> number(String name, String fallback, int min, int max) {

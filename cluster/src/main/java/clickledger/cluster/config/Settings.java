@@ -14,6 +14,7 @@ import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Values of settings, all checked on construction. */
 public final class Settings {
@@ -61,6 +62,12 @@ public final class Settings {
 
     public <T> T get(Setting<T> setting) {
         return find(setting).orElseThrow(() -> new ConfigException("setting " + setting.name() + " is missing"));
+    }
+
+    /** Those of {@code offload.url} and {@code offload.mirror} that are given. */
+    public List<BucketUrl> offloadUrls() {
+        return Stream.concat(find(Setting.OFFLOAD_URL).stream(), find(Setting.OFFLOAD_MIRROR).stream())
+                .toList();
     }
 
     boolean has(Setting<?> setting, String text) {

@@ -125,14 +125,24 @@ public final class CheckpointMirror {
         return owner.isConfirmed(offer)
                 .thenCompose(confirmed -> {
                     require(confirmed, "no majority has made all of it");
-                    return run.blocking(() -> newAmong(next.files().stream(), own));
+                    return run.blocking(() -> newAmong(
+                            next.files().stream()
+                                    .filter(file -> !run.files.offloaded().contains(new NamedFile(file, file))),
+                            own));
                 })
                 .thenCompose(listed -> fetchAll(listed, offer.node())
-                        .thenCompose(_ -> run.blocking(() -> newAmong(CheckpointPart.expand(run.store, listed), own))))
+                        .thenCompose(_ ->
+                                run.blocking(() -> newAmong(listed.stream().flatMap(this::withNamed), own))))
                 .thenCompose(all -> fetchAll(all, offer.node())
                         .thenCompose(_ -> awaitReplica(
                                 next, all.stream().filter(owner::fetches).toList(), REACH_POLLS)))
                 .thenCompose(_ -> store(next, own));
+    }
+
+    private Stream<FileRef> withNamed(FileRef listed) {
+        return run.files.offloaded().covers(listed)
+                ? Stream.of(listed)
+                : CheckpointPart.expand(run.store, List.of(listed));
     }
 
     private static List<FileRef> newAmong(Stream<FileRef> wanted, StoredCheckpoint own) {

@@ -1,5 +1,6 @@
 package clickledger.cluster.files;
 
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
@@ -7,6 +8,7 @@ import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the files of all a node's replicas share.
@@ -20,6 +22,7 @@ public record FileServices(
         Transport transport,
         Peers peers,
         DiskSpace space,
+        @Nullable OffloadTier offload,
         Pacer copyPace,
         Pacer scrubPace,
         Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {

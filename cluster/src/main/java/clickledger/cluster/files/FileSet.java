@@ -1,5 +1,7 @@
 package clickledger.cluster.files;
 
+import clickledger.cluster.files.offload.OffloadTier;
+import clickledger.cluster.machine.Disk;
 import clickledger.core.io.FileRef;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +14,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that one replica wants, and the state of each. It outlives the replica's runs. Readers, the {@link Scrubber}, the
@@ -34,6 +37,7 @@ public final class FileSet {
     public record Status(List<String> lacking, boolean isUnverified) {}
 
     private final ShardFolder folder;
+    private final OffloadedFiles offloaded;
     private final Set<String> suspects = ConcurrentHashMap.newKeySet();
     private final Set<String> wrong = ConcurrentHashMap.newKeySet();
 
@@ -57,8 +61,18 @@ public final class FileSet {
 
     final Distrust distrust = new Distrust();
 
-    public FileSet(ShardFolder folder) {
+    public FileSet(ShardFolder folder, @Nullable OffloadTier tier) {
         this.folder = folder;
+        offloaded = new OffloadedFiles(folder, tier);
+    }
+
+    public OffloadedFiles offloaded() {
+        return offloaded;
+    }
+
+    /** It reads offloaded files too. It waits for the disk. */
+    public Disk.Store openStore() {
+        return offloaded.over(folder.openStore());
     }
 
     public ShardFolder folder() {
@@ -94,7 +108,7 @@ public final class FileSet {
     }
 
     boolean wants(NamedFile named) {
-        return folder.listedFiles().contains(named.listed());
+        return folder.listedFiles().contains(named.listed()) && !offloaded.contains(named);
     }
 
     List<String> suspects() {

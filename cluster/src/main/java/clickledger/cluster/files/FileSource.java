@@ -140,6 +140,13 @@ public final class FileSource {
         }
         try {
             if (!folder.hasSizeOf(file)) {
+                OffloadedFiles offloaded = holder(read.shard()).files().offloaded();
+                FileRef inBuckets = offloaded.find(file.name()).orElse(null);
+                // The asker replays an old log, or has yet to hear that it needn't have the file.
+                if (inBuckets != null && inBuckets.sizeBytes() == file.sizeBytes()) {
+                    return new Chunk(
+                            offloaded.tier().reader().read(read.shard(), inBuckets, read.offset(), read.maxBytes()));
+                }
                 if (folder.isAway(file)) {
                     throw new Refusal(AWAY, file + " is on a cold disk that is away");
                 }

@@ -68,6 +68,7 @@ public final class FileUpkeep {
             repairs.start(copier.pace(), scrubber.pace);
             scrubber.start();
             inheritance.start();
+            new Eviction(run).start();
             new MissingFileScan(run, repairs).start();
             run.repeat(() -> run.forEach(files.suspects(), name -> run.orWarn(name, checkSuspect(name)))
                     .thenCompose(_ -> run.loop.after(POLL_MS)));
@@ -131,7 +132,7 @@ public final class FileUpkeep {
                         owner.failed(new DamagedFileException(name, "a reader found it so"));
                         return Steps.done();
                     }
-                    return repairs.verify(named.get(), copier.pace()).thenApply(_ -> {
+                    return recheck(named.get()).thenApply(_ -> {
                         if (!run.hasEnded()) {
                             store.forget(name);
                             files.clearSuspicion(name);
@@ -139,6 +140,17 @@ public final class FileUpkeep {
                         return Done.DONE;
                     });
                 });
+    }
+
+    /** Once it has been looked up, an offloaded file is read from the buckets, even while a copy is left here. */
+    private CompletableFuture<?> recheck(NamedFile named) {
+        OffloadedFiles offloaded = files.offloaded();
+        return offloaded.contains(named)
+                ? run.loop.blocking(() -> offloaded
+                        .tier()
+                        .reader()
+                        .forget(offloaded.find(named.file().name()).orElse(named.file())))
+                : repairs.verify(named, copier.pace());
     }
 
     private final class ByOtherReplicas implements RepairQueue.Cures {

@@ -109,7 +109,7 @@ final class FileWalk {
 
     private CompletableFuture<?> walkPart(FileRef part, boolean isOld, Predicate<NamedFile> trusted, Fetch fetch) {
         boolean isOverLimit = isOld && lost.size() >= FileSet.MAX_LOST;
-        if (isOverLimit && !isCopying) {
+        if ((isOverLimit && !isCopying) || files.offloaded().covers(part)) {
             return Steps.done();
         }
         Callable<List<NamedFile>> named = () -> CheckpointPart.namedBy(store, part).stream()
@@ -132,7 +132,7 @@ final class FileWalk {
                 .blocking(() -> {
                     Deque<NamedFile> unsure = new ArrayDeque<>();
                     for (NamedFile named : wanted.call()) {
-                        if (isSkipped(named.file())) {
+                        if (files.offloaded().contains(named) || isSkipped(named.file())) {
                             continue;
                         }
                         if (trusted.test(named) && mayHaveSizeOf(named.file())) {
@@ -159,6 +159,9 @@ final class FileWalk {
         FileRef file = named.file();
         progress.present.remove(file.name());
         progress.wholeParts.remove(file.name());
+        if (files.offloaded().contains(named)) {
+            return CompletableFuture.completedFuture(true);
+        }
         return check.isIntact(file)
                 .thenCompose(intact ->
                         intact && !files.isWrong(file) ? CompletableFuture.completedFuture(true) : fetch.apply(named));

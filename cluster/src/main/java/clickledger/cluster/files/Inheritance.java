@@ -45,7 +45,7 @@ public final class Inheritance {
         this.run = run;
         this.own = own;
         folder = own.folder();
-        seen = new FileSet(folder);
+        seen = new FileSet(folder, own.services().offload());
         readsThrough = run.files.distrust.hasMetDamageLately(run.loop.elapsedMs());
     }
 
@@ -77,7 +77,7 @@ public final class Inheritance {
         hasParent = parent != null;
         FileSet known = seen;
         // A failure may leave any of the files deleted.
-        seen = new FileSet(folder);
+        seen = new FileSet(folder, own.services().offload());
         return run.loop
                 .blocking(() -> new ParentMark(folder).set(parent, hasFenced, store))
                 .thenApply(deleted -> {

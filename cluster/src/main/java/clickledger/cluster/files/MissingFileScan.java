@@ -50,7 +50,11 @@ final class MissingFileScan {
     private CompletableFuture<Void> probe() {
         List<FileRef> listed = files.folder().listedFiles();
         List<FileRef> chosen = new ArrayList<>();
-        listed.stream().filter(CheckpointPart::isPart).findFirst().ifPresent(chosen::add);
+        listed.stream()
+                .filter(file ->
+                        CheckpointPart.isPart(file) && !files.offloaded().covers(file))
+                .findFirst()
+                .ifPresent(chosen::add);
         int stride = Math.max(1, Math.ceilDiv(listed.size(), PROBED_FILES));
         for (int i = Math.floorMod(nextProbed++, stride); i < listed.size(); i += stride) {
             chosen.add(listed.get(i));
@@ -73,7 +77,8 @@ final class MissingFileScan {
 
     /** A part itself never moves, so its first file stands for it. */
     private CompletableFuture<FileRef> standIn(FileRef listed) {
-        FileRef known = CheckpointPart.isPart(listed) ? firstFiles.get(listed) : listed;
+        FileRef known =
+                CheckpointPart.isPart(listed) && !files.offloaded().covers(listed) ? firstFiles.get(listed) : listed;
         if (known != null) {
             return CompletableFuture.completedFuture(known);
         }

@@ -93,6 +93,9 @@ final class RepairQueue {
     }
 
     private CompletableFuture<?> verify(NamedFile named, Pacer.Pace pace, boolean mayRestart) {
+        if (files.offloaded().contains(named)) {
+            return settle(named);
+        }
         return isIntact(named.file(), pace)
                 .thenCompose(intact -> intact ? settle(named) : repair(named, mayRestart))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof AccessDeniedException
@@ -131,7 +134,9 @@ final class RepairQueue {
         return run.blocking(() -> NamedFile.find(
                         run.store, folder.listedFiles(), named.file().name()))
                 .thenCompose(found -> {
-                    if (found.isEmpty() || !found.get().file().equals(named.file())) {
+                    if (found.isEmpty()
+                            || !found.get().file().equals(named.file())
+                            || files.offloaded().contains(found.get())) {
                         return settle(named);
                     }
                     return repair(found.get(), false)
@@ -181,7 +186,7 @@ final class RepairQueue {
         return run.namedBy(listed)
                 .thenCompose(named -> loop.blocking(() -> named.isEmpty() || !folder.hasSizeOf(listed)
                         ? List.of(listed)
-                        : folder.absentAmong(named.get())))
+                        : folder.absentAmong(files.offloaded().covers(listed) ? List.of() : named.get())))
                 .thenApply(absent -> {
                     // A newer checkpoint may have retired it meanwhile, and a new part may name the same file.
                     List<FileRef> wanted =

@@ -9,6 +9,7 @@ import clickledger.cluster.files.DiskUse;
 import clickledger.cluster.files.FileServices;
 import clickledger.cluster.files.FileSource;
 import clickledger.cluster.files.ShardFolder;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.group.FoundGroup;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
@@ -24,6 +25,7 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
@@ -46,6 +48,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +96,7 @@ public final class RaftHost implements ReplicaHost {
             Transport transport,
             Peers peers,
             Shards shards,
+            @Nullable OffloadTier offload,
             CompletableFuture<List<ShardId>> assigned,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
@@ -129,6 +133,7 @@ public final class RaftHost implements ReplicaHost {
                         transport,
                         peers,
                         space,
+                        offload,
                         new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
                         new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)),
                         new HashMap<>()),
@@ -143,6 +148,12 @@ public final class RaftHost implements ReplicaHost {
     @Override
     public Path file(ShardId shard, String name) {
         return services.config().dataDir().resolve(ShardFolder.filesOf(shard)).resolve(name);
+    }
+
+    /** Nothing unless the shard's replica here has such a file, and that is offloaded. It waits for the disk. */
+    public Optional<FileRef> offloaded(ShardId shard, String name) {
+        return Optional.ofNullable(keepers.get(shard))
+                .flatMap(keeper -> keeper.files().offloaded().find(name));
     }
 
     @Override

@@ -104,7 +104,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         this.spread = spread;
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
-        files = new FileSet(folder);
+        files = new FileSet(folder, services.files().offload());
         forks = new ForkWatch(services, winner -> on(new Event.Forked(winner)));
         duty = new DutyKeeper(services, this, shard);
         life = new Life(shard, new Wiring(), LOG);
@@ -277,7 +277,7 @@ final class ReplicaKeeper implements FileSource.Holder {
 
     private CompletableFuture<Event.Loaded> load(RaftMember member) {
         return loop.blocking(factory::get)
-                .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
+                .thenCompose(replicas -> loop.blocking(files::openStore).thenCompose(store -> {
                     attempt = new StartAttempt(
                             services,
                             files,

@@ -10,6 +10,7 @@ import clickledger.storage.disk.ColdLinks;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
+import clickledger.storage.disk.FileNames;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -177,7 +178,7 @@ public final class LocalDisk implements Disk {
         Path source = resolve(from);
         Path target = resolve(to);
         Durable.createDirectories(folderOf(target));
-        Files.move(source, target, ATOMIC_MOVE);
+        FileNames.alone(source, () -> Files.move(source, target, ATOMIC_MOVE));
         Durable.syncDirectory(folderOf(target));
         if (!folderOf(source).equals(folderOf(target))) {
             Durable.syncDirectory(folderOf(source));
@@ -239,7 +240,7 @@ public final class LocalDisk implements Disk {
     public void delete(String path) throws IOException {
         Path doomed = resolve(path);
         empty(doomed);
-        if (Files.deleteIfExists(doomed)) {
+        if (FileNames.alone(doomed, () -> Files.deleteIfExists(doomed))) {
             Durable.syncDirectory(folderOf(doomed));
         }
     }

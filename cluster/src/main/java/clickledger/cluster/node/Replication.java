@@ -2,6 +2,7 @@ package clickledger.cluster.node;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.host.Holdings;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Disk;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             Machine machine,
             RosterCopy roster,
             Transport toAnyNode,
+            @Nullable OffloadTier offload,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
         Transport transport = roster.fenced(toAnyNode);
@@ -51,8 +54,12 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         Router router = new Router(transport, peers, machine.loop());
         voters.set(router::votingNodes);
         roster.spread(transport);
-        RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
+        RaftHost host =
+                RaftHost.start(config, machine, transport, peers, router, offload, roster.assigned(), factories);
         router.attach(host);
+        if (offload != null) {
+            offload.follow(router, roster.directory()::allows, machine.loop());
+        }
         restoredThroughMs(config).ifPresent(throughMs -> {
             clock.awaitGap(throughMs);
             new GapWatch(clock, router, machine.loop()).ask();

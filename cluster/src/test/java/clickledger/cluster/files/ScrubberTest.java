@@ -308,7 +308,7 @@ class ScrubberTest {
         final RepairQueue repairs;
 
         Run() {
-            fileSet = new FileSet(folder);
+            fileSet = new FileSet(folder, null);
             scope = new RunScope(loop, fileSet, store, this::hasEnded);
             record = new ScrubRecord(scope);
             repairs = new RepairQueue(scope, this, record);

@@ -297,6 +297,7 @@ final class TestCluster implements AutoCloseable {
                         new LossyTransport(transport),
                         peers,
                         router,
+                        null,
                         CompletableFuture.completedFuture(List.of()),
                         _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
                 router.attach(host);

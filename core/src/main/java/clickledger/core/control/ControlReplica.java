@@ -9,6 +9,7 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.offload.OffloadKeeper;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -80,6 +81,7 @@ public final class ControlReplica implements Replica {
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap, credits));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
         add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes));
+        add(OffloadKeeper.NAME, saved, OffloadKeeper::new);
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }

@@ -8,6 +8,8 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Since;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.offload.OffloadKeeper;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.sealing.SavedSeals;
 import clickledger.core.sealing.Seal;
@@ -62,6 +64,10 @@ public final class ControlSnapshot {
                 .flatMap(SavedSeals::last);
     }
 
+    public static Offloaded offloaded(Checkpoint checkpoint) {
+        return OffloadKeeper.load(ControlReplica.load(checkpoint).get(OffloadKeeper.NAME));
+    }
+
     /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */
     public static Optional<Checkpoint> between(Checkpoint before, Checkpoint after, ClusterSpec spec) {
         Map<String, byte[]> earlier = ControlReplica.load(before);
@@ -73,7 +79,11 @@ public final class ControlSnapshot {
                 Objects.requireNonNull(earlier.get(ControlReplica.RULES)),
                 Objects.requireNonNull(later.get(ControlReplica.RULES)),
                 spec);
-        byte[] state = ControlReplica.edit(after, concerns -> concerns.put(ControlReplica.RULES, rules));
+        byte[] state = ControlReplica.edit(after, concerns -> {
+            concerns.put(ControlReplica.RULES, rules);
+            // A run that was offloaded since may have been merged from those that the ledger's checkpoint names.
+            concerns.compute(OffloadKeeper.NAME, (name, _) -> earlier.get(name));
+        });
         return Optional.of(new Checkpoint(after.index(), state, after.files()));
     }
 

@@ -62,6 +62,8 @@ public enum FormatGate {
     // Sealing and comparing replicas
 
     // Files, backups and tokens
+    /** Old files may leave the replicas for two buckets. */
+    OFFLOAD(3),
     /** The role for backups, and the request for a node's report on them. */
     BACKUP_TO_BUCKET(3);
 

@@ -26,6 +26,15 @@ public record MergeTiers<R>(ToLongFunction<R> firstFlush, ToLongFunction<R> flus
         return groups;
     }
 
+    /** The runs, itself included, whose flushes the next merge of this one would hold. Later flushes may add to them. */
+    public List<R> destinedWith(R run, List<R> runs) {
+        long span = flushes.applyAsLong(run) * FAN_IN;
+        long group = firstFlush.applyAsLong(run) / span;
+        return runs.stream()
+                .filter(other -> firstFlush.applyAsLong(other) / span == group)
+                .toList();
+    }
+
     private boolean isWhole(List<R> group) {
         long first = firstFlush.applyAsLong(group.getFirst());
         long each = flushes.applyAsLong(group.getFirst());

@@ -1,15 +1,17 @@
 package clickledger.server.node;
 
-import clickledger.cluster.net.ReplicaHost;
+import clickledger.cluster.files.offload.OffloadReader;
+import clickledger.cluster.host.RaftHost;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.replica.ShardId;
 import clickledger.server.recount.LocalArchives;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows the recount the archives of this node's click replicas, and nothing else of them. */
-record HostedArchives(ReplicaHost host) implements LocalArchives {
+record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implements LocalArchives {
     @Override
     public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
         return host.handle(shard, page).thenApply(ArchiveManifest.class::cast);
@@ -18,6 +20,18 @@ record HostedArchives(ReplicaHost host) implements LocalArchives {
     @Override
     public Path file(ShardId shard, String name) {
         return host.file(shard, name);
+    }
+
+    @Override
+    public Path fileToRead(ShardId shard, String name) {
+        return host.offloaded(shard, name)
+                .map(file -> dataDir.resolve(buckets.whole(shard, file)))
+                .orElseGet(() -> file(shard, name));
+    }
+
+    @Override
+    public Optional<byte[]> offloadedPiece(ShardId shard, String name, long offset, int maxBytes) {
+        return host.offloaded(shard, name).map(file -> buckets.read(shard, file, offset, maxBytes));
     }
 
     @Override

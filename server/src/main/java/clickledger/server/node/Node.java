@@ -6,6 +6,8 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cluster.files.cold.Retention;
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.identity.BootFolder;
 import clickledger.cluster.identity.DataFolder;
@@ -21,7 +23,9 @@ import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.node.Replication;
+import clickledger.cluster.offload.OffloadService;
 import clickledger.core.io.FormatCatalog;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -36,8 +40,10 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,11 +112,18 @@ public final class Node implements AutoCloseable {
         LOG.debug("{} formats are known", FormatCatalog.all().size());
         transport.listen(config.listenAddress(Setting.PEER_LISTEN));
 
+        OffloadTier offload = new OffloadTier(
+                OffloadStores.of(config.settings()),
+                machine.data(),
+                config.settings(),
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("bucket-", 0).daemon().factory()));
         Replication replication = Replication.start(
                 config,
                 machine,
                 roster,
                 transport,
+                offload,
                 shard -> environment.replicas().apply(config, shard));
         started.push(() -> replication.stop().get(STOP_MS, TimeUnit.MILLISECONDS));
         Peers peers = replication.peers();
@@ -123,9 +136,15 @@ public final class Node implements AutoCloseable {
                 () -> peers.clock().status().wallMs(),
                 machine.loop(),
                 transport);
-        own(ContinuousBackup.start(
-                config, transport, router, () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId()));
-        own(RecountService.start(config, transport, new HostedArchives(host)));
+        BooleanSupplier leads = () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId();
+        own(ContinuousBackup.start(config, transport, router, leads));
+        own(OffloadService.start(
+                config,
+                offload,
+                transport,
+                router,
+                () -> leads.getAsBoolean() && directory.allows(FormatGate.OFFLOAD)));
+        own(RecountService.start(config, transport, new HostedArchives(host, offload.reader(), config.dataDir())));
 
         NodeServices services = new NodeServices(
                 config.spec(),

@@ -45,6 +45,12 @@ public final class ArchiveFiles {
         if (!NAME.matcher(request.name()).matches()) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "that is not the name of an archive file");
         }
+        return archives.offloadedPiece(request.shard(), request.name(), request.offset(), PIECE_BYTES)
+                .map(Piece::new)
+                .orElseGet(() -> readHere(archives, request));
+    }
+
+    private static Piece readHere(LocalArchives archives, ReadPiece request) {
         Path file = archives.file(request.shard(), request.name());
         ColdCalls.Call<Piece> read = () -> {
             try (InputStream in = Files.newInputStream(file)) {

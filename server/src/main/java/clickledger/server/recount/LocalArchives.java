@@ -4,6 +4,7 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.replica.ShardId;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The archives of the click replicas on this node. Safe for any thread. */
@@ -11,6 +12,16 @@ public interface LocalArchives {
     CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page);
 
     Path file(ShardId shard, String name);
+
+    /** Where to read it. An offloaded file is fetched first, into a cache. */
+    default Path fileToRead(ShardId shard, String name) {
+        return file(shard, name);
+    }
+
+    /** Nothing unless the file is offloaded. It waits for a bucket. */
+    default Optional<byte[]> offloadedPiece(ShardId shard, String name, long offset, int maxBytes) {
+        return Optional.empty();
+    }
 
     /** Has the file checked, and repaired from another replica. */
     void reportDamage(ShardId shard, String name);

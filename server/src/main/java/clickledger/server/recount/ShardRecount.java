@@ -95,7 +95,7 @@ final class ShardRecount implements AutoCloseable {
         Function<ShardShare, PeriodRecount> start = share -> new PeriodRecount(
                 borders,
                 share,
-                name -> archives.file(id, name),
+                name -> archives.fileToRead(id, name),
                 limits,
                 scratch,
                 carried == null

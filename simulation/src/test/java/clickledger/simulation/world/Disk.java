@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -20,12 +21,14 @@ import java.util.zip.CRC32C;
 public final class Disk {
     private final Supplier<? extends clickledger.cluster.machine.Disk> disk;
     private final ShardId shard;
+    private final Buckets buckets;
 
     private interface Access<T> {
         T to(clickledger.cluster.machine.Disk disk) throws IOException;
     }
 
-    Disk(Supplier<? extends clickledger.cluster.machine.Disk> disk, ShardId shard) {
+    Disk(Supplier<? extends clickledger.cluster.machine.Disk> disk, ShardId shard, Buckets buckets) {
+        this.buckets = buckets;
         this.disk = disk;
         this.shard = shard;
     }
@@ -40,6 +43,10 @@ public final class Disk {
             @Override
             public void read(String name, long position, byte[] into, int offset, int length) {
                 try {
+                    if (offloaded(name).isPresent()) {
+                        System.arraycopy(offloaded(name).orElseThrow(), (int) position, into, offset, length);
+                        return;
+                    }
                     System.arraycopy(disk.get().read(pathOf(name), position, length), 0, into, offset, length);
                 } catch (IOException e) {
                     throw new DamagedFileException(name, e.toString());
@@ -80,6 +87,9 @@ public final class Disk {
     }
 
     public boolean has(FileRef file) {
+        if (offloaded(file.name()).isPresent()) {
+            return true;
+        }
         CRC32C crc = new CRC32C();
         try {
             crc.update(disk.get().read(pathOf(file.name())).orElseThrow(IOException::new));
@@ -124,6 +134,10 @@ public final class Disk {
                         .flatMap(file -> Stream.concat(
                                 Stream.of(file),
                                 parts.computeIfAbsent(file, _ -> CheckpointPart.namedBy(files(), file)).stream()));
+    }
+
+    Optional<byte[]> offloaded(String name) {
+        return buckets == null ? Optional.empty() : buckets.heldTwice(shard, name);
     }
 
     private String pathOf(String name) {

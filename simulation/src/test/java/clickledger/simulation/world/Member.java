@@ -12,7 +12,7 @@ import java.util.Optional;
 public record Member(Node node, ShardId shard) {
 
     public Disk disk() {
-        return new Disk(node::steadyDataDisk, shard);
+        return new Disk(node::steadyDataDisk, shard, node.world().buckets());
     }
 
     public boolean believesItLeads() {

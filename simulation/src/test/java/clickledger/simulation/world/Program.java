@@ -1,6 +1,7 @@
 package clickledger.simulation.world;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -77,8 +78,16 @@ final class Program implements Machine {
 
     void start(NodeConfig settings) throws IOException {
         roster = new RosterCopy(settings, this);
+        OffloadTier offload = world.buckets() == null
+                ? null
+                : new OffloadTier(world.buckets().of(node), data, settings.settings(), Runnable::run);
         replication = Replication.start(
-                settings, this, roster, transport, shard -> Observer.of(world.replicas(), world.group(shard), this));
+                settings,
+                this,
+                roster,
+                transport,
+                offload,
+                shard -> Observer.of(world.replicas(), world.group(shard), this));
         for (World.NodePart part : world.parts()) {
             part.start(node, this, transport, replication.router());
         }

@@ -74,7 +74,9 @@ final class SteppingDisk {
             // A checkpoint that is put back must be as whole as a new one.
             changed("replace", (String) arguments[1]);
         }
-        return result instanceof Disk.Store store ? stepping(store, shardOf((String) arguments[0])) : result;
+        return method.equals("openStore") && result instanceof Disk.Store store
+                ? stepping(store, shardOf((String) arguments[0]))
+                : result;
     }
 
     private Disk.Store stepping(Disk.Store store, ShardId shard) {
@@ -161,6 +163,8 @@ final class SteppingDisk {
                 .check(
                         needed == null
                                 || needed.equals(content)
+                                || (content == null
+                                        && folder(shard).offloaded(name).isPresent())
                                 || (content == null && awaited().mayLack(member(shard), needed)),
                         Invariant.CHECKPOINT_IS_WHOLE,
                         () -> name + ", which the durable checkpoint names, was "

@@ -64,6 +64,7 @@ public final class World {
     private ClusterDefinition definition;
     private NodeService service = (_, _) -> Caller.absent();
     private boolean trustsEveryDisk;
+    private Buckets buckets;
     private long skippedMs;
     private long skippedAtMs;
 
@@ -104,6 +105,16 @@ public final class World {
     /** Before anything has run. */
     public void onStart(NodePart part) {
         parts.add(part);
+    }
+
+    /** Before anything has run. */
+    public void offloadTo(Buckets both) {
+        buckets = both;
+    }
+
+    /** Null unless it offloads. */
+    Buckets buckets() {
+        return buckets;
     }
 
     List<NodePart> parts() {

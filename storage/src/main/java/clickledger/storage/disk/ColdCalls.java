@@ -58,6 +58,11 @@ public final class ColdCalls {
         ScopedValue.where(IMPATIENT, true).run(work);
     }
 
+    /** Whether this thread is within such work. */
+    public static boolean isImpatient() {
+        return IMPATIENT.isBound();
+    }
+
     public static <T> T call(Call<T> call) throws IOException {
         if (!IMPATIENT.isBound()) {
             return watched(call);

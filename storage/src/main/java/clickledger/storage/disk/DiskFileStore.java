@@ -225,10 +225,12 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void delete(String name) {
         justDeleted.put(name, true);
         try {
-            if (Files.isSymbolicLink(path(name)) && !ColdLinks.isUnvouched(path(name))) {
-                freeCold(directory.resolve(Files.readSymbolicLink(path(name))));
-            }
-            Files.deleteIfExists(path(name));
+            FileNames.alone(path(name), () -> {
+                if (Files.isSymbolicLink(path(name)) && !ColdLinks.isUnvouched(path(name))) {
+                    freeCold(directory.resolve(Files.readSymbolicLink(path(name))));
+                }
+                return Files.deleteIfExists(path(name));
+            });
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path(name), e);
         }

@@ -90,7 +90,7 @@ public final class Durable {
 
     /** Renames within one disk. Only the new name is sure to survive a power cut. */
     public static void move(Path from, Path to) throws IOException {
-        Files.move(from, to, ATOMIC_MOVE);
+        FileNames.alone(to, () -> Files.move(from, to, ATOMIC_MOVE));
         syncDirectory(to.toAbsolutePath().resolveSibling(""));
     }
 

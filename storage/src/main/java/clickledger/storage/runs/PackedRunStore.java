@@ -9,6 +9,7 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.RunNames;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.SortedRun;
@@ -64,7 +65,7 @@ public final class PackedRunStore implements RunStore {
     public SortedRun merge(List<SortedRun> runs) {
         long firstPublish = runs.getFirst().summary().firstPublish();
         long lastPublish = runs.getLast().summary().lastPublish();
-        String name = "publishes-" + firstPublish + "-" + lastPublish + ".run";
+        String name = RunNames.of(firstPublish, lastPublish);
         if (runs.size() == 1) {
             SortedRun copy = ((PackedRun) runs.getFirst()).copyTo(files, name);
             return copy.file().crc32c() == runs.getFirst().file().crc32c()

@@ -11,6 +11,7 @@ import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.ColdLinks;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
+import clickledger.storage.disk.FileNames;
 import clickledger.storage.disk.WorkingFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 
 /**
  * Takes one replica's old files onto another disk, and leaves a symbolic link in each one's place. So every reader, the
@@ -79,6 +81,7 @@ public final class ColdFolder {
      * target is out of reach.
      */
     public boolean take(Path hot, FileRef expected) throws IOException {
+        List<Object> identity = identityOf(hot);
         Path earlier = Files.isSymbolicLink(hot) ? targetOf(hot) : null;
         if (earlier != null && !ColdCalls.call(() -> Files.isRegularFile(earlier))) {
             return false;
@@ -104,8 +107,8 @@ public final class ColdFolder {
         // Links within the data folder are relative, so that a copy of that is whole by itself.
         Path relative = folder.relativize(cold);
         Files.createSymbolicLink(link, directory.startsWith(dataDir) && !goesAstray(hot, relative) ? relative : cold);
-        if (!isDue(hot, directory)) {
-            // The replica has merged the file into another meanwhile, or a copy has set it aside.
+        if (!replaceIfStill(identity, hot, link)) {
+            // The replica has deleted the file meanwhile, or a copy has set it aside or taken its place.
             Files.delete(link);
             // A link that was set aside may come back, and may lead to this very file.
             if (earlier == null || !Files.exists(earlier) || !Files.isSameFile(earlier, cold)) {
@@ -113,12 +116,31 @@ public final class ColdFolder {
             }
             return true;
         }
-        Durable.move(link, hot);
         // A copy of the node may still need a folder outside, and two paths may lead to one folder.
         if (earlier != null && isOwn(earlier) && !Files.isSameFile(earlier, cold)) {
             Files.delete(earlier);
         }
         return true;
+    }
+
+    private static boolean replaceIfStill(List<Object> identity, Path hot, Path link) throws IOException {
+        return FileNames.alone(hot, () -> {
+            boolean isSame = !identity.isEmpty() && identity.equals(identityOf(hot));
+            if (isSame) {
+                Durable.move(link, hot);
+            }
+            return isSame;
+        });
+    }
+
+    /** Empty if there is no such file. A new file may get the key of a deleted one, so the time is part of it. */
+    private static List<Object> identityOf(Path file) throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+            return List.of(attributes.fileKey(), attributes.lastModifiedTime());
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
     }
 
     private boolean isOwn(Path coldFile) {

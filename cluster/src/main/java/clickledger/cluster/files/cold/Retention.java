@@ -13,6 +13,7 @@ import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.time.GetClusterTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,7 +108,7 @@ public final class Retention implements AutoCloseable {
     void poll() {
         try {
             advance();
-            if (throughPeriod >= spec.firstPeriod()) {
+            if (throughPeriod >= spec.firstPeriod() && !bucketsTakeItsPlace()) {
                 moveThrough(throughPeriod);
             }
         } catch (InterruptedException _) {
@@ -116,6 +117,13 @@ public final class Retention implements AutoCloseable {
             // Thrown further, it would end the polling for good.
             LOG.error("cannot look for files to move", e);
         }
+    }
+
+    /** The default cold folder frees no room, so files that are about to be offloaded stay out of it. */
+    private boolean bucketsTakeItsPlace() {
+        return !config.settings().offloadUrls().isEmpty()
+                && config.settings().texts(List.of(Setting.COLD_DIR)).isEmpty()
+                && !Files.exists(config.dataDir().resolve(config.settings().get(Setting.COLD_DIR)));
     }
 
     void moveThrough(int period) throws InterruptedException {

@@ -15,6 +15,7 @@ import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.WriteThrottle;
 import clickledger.testkit.DiskTrace;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -125,6 +126,26 @@ class ColdFolderTest {
                 .isTrue();
 
         assertThat(onlyCopy).hasBinaryContent(CONTENT);
+    }
+
+    @Test
+    void aCopyThatTakesTheFilesPlaceDuringItsMoveStays() throws IOException {
+        BlobStore real = new FolderBlobStore(new LocalDisk(data), name -> name + ".drafts");
+        BlobStore store = (BlobStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(real, arguments);
+                    if (method.getName().equals("upload")) {
+                        Files.move(hot, data.resolve("aside"));
+                        Files.write(hot, OTHER_CONTENT);
+                    }
+                    return result;
+                });
+
+        assertThat(new ColdFolder(data.resolve("cold"), data, store).take(hot, file))
+                .isTrue();
+
+        assertThat(hot).hasBinaryContent(OTHER_CONTENT);
+        assertThat(data.resolve("cold")).isEmptyDirectory();
     }
 
     private void linkTheFolderToAnotherDisk() throws IOException {

@@ -39,6 +39,11 @@ public final class ArchiveNames {
         return DAY_PREFIX + BillingCalendar.name(period) + CheckpointPart.SUFFIX;
     }
 
+    /** The name {@link #ofDay} for the period in a name {@link #ofCarried}. */
+    public static String dayOfCarried(String name) {
+        return DAY_PREFIX + name.replaceFirst(".*-(\\d{4}-\\d\\d-\\d\\d)-.*", "$1") + CheckpointPart.SUFFIX;
+    }
+
     /** Whether a file's name or path is one {@link #ofDay}. */
     public static boolean isOfADay(String path) {
         return path.contains(DAY_PREFIX) && path.endsWith(CheckpointPart.SUFFIX);
@@ -53,6 +58,11 @@ public final class ArchiveNames {
     public static OptionalLong segmentOf(String name) {
         Matcher matcher = NAME.matcher(name);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    /** Whether an archive file's name ends with the start of this SHA-256. */
+    public static boolean hasHash(String name, String sha256) {
+        return name.endsWith("-" + sha256.substring(0, HASH_DIGITS) + FileStore.ARCHIVE_SUFFIX);
     }
 
     public static OptionalLong lastSegmentOf(List<FileRef> files) {

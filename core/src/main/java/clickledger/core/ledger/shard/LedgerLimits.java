@@ -1,5 +1,8 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.ledger.store.RunSummary;
+import java.util.List;
+
 /**
  * When a ledger replica publishes early, writes a run file with a checkpoint, and stops merging. Replicas with equal
  * limits on checkpoints and runs write equal files; the other limits may differ among them.
@@ -35,6 +38,11 @@ public record LedgerLimits(
 
     /** For tests and simulations: a few batches reach every limit. */
     public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4, 1000, 8);
+
+    boolean allowMerging(List<RunSummary> runs) {
+        return runs.stream().mapToLong(RunSummary::entries).sum() <= runEntries
+                && runs.stream().mapToLong(RunSummary::publishes).sum() <= runPublishes;
+    }
 
     /**
      * A small heap costs more publishes, and slower rankings of the largest advertisers.

@@ -154,14 +154,8 @@ final class RunSet {
     }
 
     private boolean isWithinLimits(List<Filed> group) {
-        return group.stream()
-                                .mapToLong(member -> member.run().summary().entries())
-                                .sum()
-                        <= limits.runEntries()
-                && group.stream()
-                                .mapToLong(member -> member.run().summary().publishes())
-                                .sum()
-                        <= limits.runPublishes();
+        return limits.allowMerging(
+                group.stream().map(member -> member.run().summary()).toList());
     }
 
     /**

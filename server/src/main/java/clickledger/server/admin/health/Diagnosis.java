@@ -39,7 +39,9 @@ final class Diagnosis {
         FRESH,
         SEALING,
         /** Only of a cluster that backs itself up. */
-        BACKUP
+        BACKUP,
+        /** Only of a cluster that keeps old days in buckets. */
+        OFFLOAD
     }
 
     record Check(Question name, boolean ok, List<String> problems) {
@@ -63,6 +65,10 @@ final class Diagnosis {
         BackupHealth backup = BackupHealth.of(survey);
         if (backup != null) {
             checks.add(new Check(Question.BACKUP, backup.problems()));
+        }
+        OffloadHealth offload = OffloadHealth.of(survey);
+        if (offload != null) {
+            checks.add(new Check(Question.OFFLOAD, offload.problems()));
         }
         return checks;
     }

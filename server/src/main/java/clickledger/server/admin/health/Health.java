@@ -41,7 +41,8 @@ public record Health(
         List<HotAd> hotAds,
         List<Mend> mends,
         Upgrade upgrade,
-        @Nullable BackupHealth backup) {
+        @Nullable BackupHealth backup,
+        @Nullable OffloadHealth offload) {
 
     private static final Duration MENDS_SHOWN_FOR = Duration.ofDays(7);
 
@@ -182,7 +183,8 @@ public record Health(
                 hotAds(survey),
                 mends(survey.details(), measuredAt.minus(MENDS_SHOWN_FOR)),
                 upgrade,
-                BackupHealth.of(survey));
+                BackupHealth.of(survey),
+                OffloadHealth.of(survey));
     }
 
     private static @Nullable String survives(Survey.Progress progress) {

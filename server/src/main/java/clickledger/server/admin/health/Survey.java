@@ -7,6 +7,7 @@ import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.offload.OffloadService;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
@@ -65,7 +66,8 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, SetAside.Report> setAside,
             Map<Integer, CertificateWatch.Report> certificates,
             Map<Integer, Doubts.Report> doubts,
-            Map<Integer, ContinuousBackup.Report> backups) {
+            Map<Integer, ContinuousBackup.Report> backups,
+            Map<Integer, OffloadService.Report> offloads) {
 
         List<SideDisks.Space> sideDisksOf(int node) {
             SideDisks.Report report = sideDisks.get(node);
@@ -111,8 +113,10 @@ public record Survey(Progress progress, Details details) {
                 node,
                 node.allows(FormatGate.BACKUP_TO_BUCKET) ? ids : List.of(node.self()),
                 new ContinuousBackup.Read());
+        var offloads = fromNodes(
+                node, node.allows(FormatGate.OFFLOAD) ? ids : List.of(node.self()), new OffloadService.Read());
         return CompletableFuture.allOf(
-                        backups, doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
+                        offloads, backups, doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null),
                         clicks.join(),
@@ -122,7 +126,8 @@ public record Survey(Progress progress, Details details) {
                         setAside.join(),
                         certificates.join(),
                         doubts.join(),
-                        backups.join()));
+                        backups.join(),
+                        offloads.join()));
     }
 
     static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {

@@ -9,6 +9,7 @@ import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.cluster.offload.OffloadService;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
@@ -80,6 +81,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new ContinuousBackup.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::backup));
+        asked.add(node.shards()
+                .callNode(node.self(), new OffloadService.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::offload));
         node.shardMap().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -163,6 +167,19 @@ final class ClusterMetrics {
                 "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
                 Labels.EMPTY,
                 seconds(clock.lagMs()));
+    }
+
+    private void offload(OffloadService.Report report) {
+        samples.gauge(
+                "offload_failing",
+                "Whether this node's last look at the buckets of old days, or its last offload, has failed.",
+                Labels.EMPTY,
+                flag(report.failure() != null));
+        samples.gauge(
+                "offload_copies_missing",
+                "Whether a bucket of old days has yet to be filled, or the scrub has found a file lost.",
+                Labels.EMPTY,
+                flag(!report.dangers().isEmpty()));
     }
 
     private void backup(ContinuousBackup.Report report) {

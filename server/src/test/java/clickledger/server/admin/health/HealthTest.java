@@ -78,7 +78,8 @@ class HealthTest {
                 new Survey(
                         progress,
                         new Survey.Details(
-                                replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts, Map.of())),
+                                replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts, Map.of(),
+                                Map.of())),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }

@@ -1,0 +1,234 @@
+package clickledger.cluster.files.offload;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdCalls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
+
+/**
+ * Reads offloaded files from either bucket, through the node's {@link OffloadCache}. Its calls are safe for any thread, and fail with
+ * {@code UNAVAILABLE} if neither gives the right bytes. A thread that others need waits for a bucket only briefly, and only a few do
+ * at once. Their fetches go on, so a repeat of the read gets further.
+ */
+public final class OffloadReader {
+    private static final long PATIENCE_MS = 1000;
+    private static final int MAX_IMPATIENT = 2;
+    private static final int MAX_FETCHES = 32;
+    private static final int MAX_DOUBTED = 100;
+    private static final int HASHES_KEPT = 20_000;
+
+    /** A file of which one bucket gave a bad copy. */
+    private record Doubted(ShardId shard, FileRef file) {}
+
+    private interface Fetch {
+        void from(OffloadStore store, Receipt receipt) throws IOException;
+    }
+
+    private final OffloadStores stores;
+    private final OffloadCache cache;
+    private final Executor threads;
+    private final Map<String, CompletableFuture<Done>> fetches = new HashMap<>();
+    private final Semaphore impatient = new Semaphore(MAX_IMPATIENT);
+    private final Queue<Doubted> doubted = new LinkedBlockingQueue<>(MAX_DOUBTED);
+    private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
+    private final AtomicInteger keptHashes = new AtomicInteger();
+
+    /** The bucket that gave the last answer is asked first. */
+    private volatile int preferred;
+
+    public OffloadReader(OffloadStores stores, Disk disk, long cacheBytes, LongPredicate canSpare, Executor threads) {
+        this.stores = stores;
+        this.threads = threads;
+        cache = new OffloadCache(disk, cacheBytes, canSpare);
+    }
+
+    /** As {@link FileStore#read}. */
+    public void read(ShardId shard, FileRef file, long position, byte[] into, int offset, int length) {
+        if (position < 0 || position + length > file.sizeBytes()) {
+            throw new DamagedFileException(file.name(), "it is too short");
+        }
+        for (int done = 0; done < length; ) {
+            int number = (int) ((position + done) / Receipt.PIECE_BYTES);
+            int inPiece = (int) ((position + done) % Receipt.PIECE_BYTES);
+            int step = Math.min(length - done, Receipt.PIECE_BYTES - inPiece);
+            String entry = number + "-" + shard + "-" + HexFormat.of().toHexDigits(file.crc32c()) + "-" + file.name();
+            try {
+                if (cache.read(entry, inPiece, into, offset + done, step)) {
+                    done += step;
+                } else {
+                    fetch(entry, shard, file, (store, receipt) -> {
+                        byte[] piece = store.piece(shard, receipt, number);
+                        cache.add(entry, piece.length, out -> out.write(piece));
+                    });
+                }
+            } catch (IOException e) {
+                throw unavailable(file, String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    /** It stops at the file's end. */
+    public byte[] read(ShardId shard, FileRef file, long position, int maxBytes) {
+        byte[] bytes = new byte[Math.clamp(file.sizeBytes() - position, 0, maxBytes)];
+        read(shard, file, Math.min(position, file.sizeBytes()), bytes, 0, bytes.length);
+        return bytes;
+    }
+
+    /** The path on the data disk of a whole archive file. It stays there until the cache needs its room. */
+    public String whole(ShardId shard, FileRef file) {
+        if (!cache.has(file.name())) {
+            fetch(
+                    file.name(),
+                    shard,
+                    file,
+                    (store, receipt) ->
+                            cache.add(file.name(), file.sizeBytes(), out -> store.download(shard, receipt, out)));
+        }
+        return OffloadCache.FOLDER + "/" + file.name();
+    }
+
+    /** After a reader has found the file damaged, which it can only be in the cache. */
+    public Done forget(FileRef file) throws IOException {
+        cache.forget(file.name());
+        return Done.DONE;
+    }
+
+    /** Gives back the room that the data disk has come to need. */
+    public Done trim() throws IOException {
+        var _ = cache.makeRoom(0);
+        return Done.DONE;
+    }
+
+    /** Once both buckets answer, it mends the copies that reads have found bad, and goes back to the first. One call at a time. */
+    public void mendDoubted() throws IOException {
+        preferred = 0;
+        List<Doubted> due = new ArrayList<>(doubted);
+        for (Doubted next : due) {
+            if (stores.mend(next.shard(), next.file())) {
+                doubted.remove(next);
+            }
+        }
+        due.retainAll(doubted);
+        if (!due.isEmpty()) {
+            throw new IOException("neither bucket gives a sound copy of "
+                    + due.getFirst().file().name());
+        }
+    }
+
+    void doubt(ShardId shard, FileRef file) {
+        if (!doubted.contains(new Doubted(shard, file))) {
+            doubted.offer(new Doubted(shard, file));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Whoever has put its own future in does the work.
+    private void fetch(String entry, ShardId shard, FileRef file, Fetch fetch) {
+        CompletableFuture<Done> fresh = new CompletableFuture<>();
+        CompletableFuture<Done> shared = join(entry, file, fresh);
+        if (shared == fresh) {
+            threads.execute(() -> {
+                try {
+                    try {
+                        if (!cache.has(entry)) {
+                            fetchFromEither(shard, file, fetch);
+                        }
+                    } finally {
+                        leave(entry);
+                    }
+                    fresh.complete(Done.DONE);
+                } catch (RuntimeException | Error e) {
+                    fresh.completeExceptionally(e);
+                }
+            });
+        }
+        await(shared, file);
+    }
+
+    private synchronized CompletableFuture<Done> join(String entry, FileRef file, CompletableFuture<Done> fresh) {
+        if (fetches.size() >= MAX_FETCHES && !fetches.containsKey(entry)) {
+            throw unavailable(file, "too many fetches are under way");
+        }
+        return fetches.computeIfAbsent(entry, _ -> fresh);
+    }
+
+    private synchronized void leave(String entry) {
+        var _ = fetches.remove(entry);
+    }
+
+    /** A fetch that outlasts its reader's patience keeps that reader's place, so nobody waits for a bucket that hangs. */
+    private void await(CompletableFuture<Done> fetch, FileRef file) {
+        try {
+            if (!ColdCalls.isImpatient()) {
+                fetch.get();
+            } else if (impatient.tryAcquire()) {
+                fetch.whenComplete((_, _) -> impatient.release()).get(PATIENCE_MS, TimeUnit.MILLISECONDS);
+            } else {
+                fetch.get(0, TimeUnit.MILLISECONDS);
+            }
+        } catch (TimeoutException _) {
+            throw unavailable(file, "it is being fetched");
+        } catch (ExecutionException e) {
+            throw Refusal.of(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw unavailable(file, "the node stops");
+        }
+    }
+
+    private void fetchFromEither(ShardId shard, FileRef file, Fetch fetch) {
+        List<String> failures = new ArrayList<>();
+        for (OffloadStore store : preferred == 0 ? stores.each() : stores.each().reversed()) {
+            try {
+                fetch.from(store, receipt(store, shard, file));
+                preferred = stores.each().indexOf(store);
+                return;
+            } catch (IOException | UncheckedIOException | DamagedFileException e) {
+                failures.add(String.valueOf(e.getMessage()));
+                if (e instanceof DamagedFileException) {
+                    doubt(shard, file);
+                }
+            }
+        }
+        throw unavailable(file, failures.isEmpty() ? "this node has no offload.url" : String.join("; ", failures));
+    }
+
+    private Receipt receipt(OffloadStore store, ShardId shard, FileRef file) throws IOException {
+        String key = Receipt.keyOf(shard, file);
+        Receipt receipt = receipts.get(key);
+        if (receipt == null) {
+            receipt = store.receipt(shard, file)
+                    .orElseThrow(() -> new DamagedFileException(key + " in " + store.address(), "it is missing"));
+            if (keptHashes.addAndGet(1 + receipt.pieces().size()) > HASHES_KEPT) {
+                keptHashes.set(0);
+                receipts.clear();
+            }
+            receipts.put(key, receipt);
+        }
+        return receipt;
+    }
+
+    private static Refusal unavailable(FileRef file, String reason) {
+        return new Refusal(Refusal.Code.UNAVAILABLE, "cannot read the offloaded " + file.name() + " now: " + reason);
+    }
+}

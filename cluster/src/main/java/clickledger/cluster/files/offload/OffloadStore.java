@@ -1,0 +1,166 @@
+package clickledger.cluster.files.offload;
+
+import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.SmallBlob;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.Sha256;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the two buckets. A key has one content, so anyone may write at any time. Its calls wait, and are safe for any thread. They
+ * throw {@link DamagedFileException} if the bucket answers, but lacks the object or has other bytes.
+ */
+public final class OffloadStore {
+    private static final String MARK = "clickledger-offload";
+    private static final int FORMAT = 1;
+
+    public interface Opener {
+        BlobStore open() throws IOException;
+    }
+
+    private final String address;
+    private final Opener opener;
+    private volatile @Nullable BlobStore opened;
+
+    public OffloadStore(String address, Opener opener) {
+        this.address = address;
+        this.opener = opener;
+    }
+
+    public String address() {
+        return address;
+    }
+
+    /** Whether it has been {@link #mark marked}, and not emptied since. After a failure the credentials are read anew. */
+    public boolean isMarked() throws IOException {
+        try {
+            return blobs().get(MARK).isPresent();
+        } catch (IOException e) {
+            opened = null;
+            throw e;
+        }
+    }
+
+    public void mark() throws IOException {
+        blobs().put(
+                        MARK,
+                        "Billing data that no node has any more. Delete nothing here.\n"
+                                .getBytes(StandardCharsets.UTF_8));
+        if (blobs().putIfAbsent(MARK, new byte[0])) {
+            blobs().delete(MARK);
+            throw new IOException(address + " ignores If-None-Match, so one writer could replace another's objects");
+        }
+    }
+
+    /** Two addresses may lead to one place. */
+    public void requireApartFrom(OffloadStore other, long nonce) throws IOException {
+        String key = "probes/" + HexFormat.of().toHexDigits(nonce);
+        blobs().put(key, new byte[1]);
+        boolean shows = other.blobs().sizeBytes(key) >= 0;
+        if (shows) {
+            throw new IOException(address + " and " + other.address + " are the same store");
+        }
+    }
+
+    /** Nothing if it is missing, damaged or another file's. */
+    public Optional<Receipt> receipt(ShardId shard, FileRef file) throws IOException {
+        return SmallBlob.readUnlessDamaged(blobs(), Receipt.keyOf(shard, file), FORMAT, Receipt.class)
+                .filter(receipt -> receipt.describes(file));
+    }
+
+    /** Whether it has a receipt for the file, and an object of its size. */
+    boolean shows(ShardId shard, FileRef file) throws IOException {
+        Optional<Receipt> receipt = receipt(shard, file);
+        return receipt.isPresent() && blobs().sizeBytes(receipt.get().objectKey(shard)) == file.sizeBytes();
+    }
+
+    /** Reads its copy through, replaces it from the source if need be, and reads that back. Says whether it had to. */
+    public boolean secure(ShardId shard, Receipt receipt, BlobStore.Source source) throws IOException {
+        boolean wasSound = holds(shard, receipt);
+        if (!wasSound) {
+            try (FileStore.Sink sink = blobs().create(receipt.objectKey(shard))) {
+                copy(receipt, source, sink);
+                sink.finish();
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+            if (!holds(shard, receipt)) {
+                throw notGivenBack(receipt.objectKey(shard));
+            }
+        }
+        keep(shard, receipt);
+        return !wasSound;
+    }
+
+    /** It may have written wrong bytes by the time that it throws. */
+    public void download(ShardId shard, Receipt receipt, OutputStream into) throws IOException {
+        copy(receipt, out -> blobs().download(receipt.objectKey(shard), receipt.file(), out), into);
+    }
+
+    byte[] piece(ShardId shard, Receipt receipt, int number) throws IOException {
+        long offset = (long) number * Receipt.PIECE_BYTES;
+        String key = receipt.objectKey(shard);
+        int length = (int) Math.min(Receipt.PIECE_BYTES, receipt.file().sizeBytes() - offset);
+        return blobs().get(key, offset, length)
+                .filter(bytes ->
+                        Sha256.hex(List.of(bytes)).equals(receipt.pieces().get(number)))
+                .orElseThrow(() -> new DamagedFileException(key + " in " + address, "it is missing or fails its hash"));
+    }
+
+    private boolean holds(ShardId shard, Receipt receipt) throws IOException {
+        try {
+            download(shard, receipt, OutputStream.nullOutputStream());
+            return true;
+        } catch (DamagedFileException | UnreadableException _) {
+            return false;
+        }
+    }
+
+    /** A sound receipt is never replaced, since it may be another history's only way to its file. */
+    private void keep(ShardId shard, Receipt receipt) throws IOException {
+        String key = Receipt.keyOf(shard, receipt.file());
+        Optional<Receipt> stored = receipt(shard, receipt.file());
+        if (stored.isEmpty()) {
+            byte[] content = Durable.encode(FORMAT, receipt);
+            if (!blobs().putIfAbsent(key, content)
+                    && receipt(shard, receipt.file()).isEmpty()) {
+                blobs().put(key, content);
+            }
+            stored = receipt(shard, receipt.file());
+        }
+        if (!stored.orElseThrow(() -> notGivenBack(key)).equals(receipt)) {
+            throw new IOException(key + " in " + address + " is of a file with another SHA-256");
+        }
+    }
+
+    private IOException notGivenBack(String key) {
+        return new IOException(address + " took " + key + ", but doesn't give the same bytes back");
+    }
+
+    private static void copy(Receipt receipt, BlobStore.Source source, OutputStream into) throws IOException {
+        if (!Receipt.of(receipt.file(), source, into).equals(receipt)) {
+            throw new DamagedFileException(receipt.file().name(), "it fails its SHA-256");
+        }
+    }
+
+    private BlobStore blobs() throws IOException {
+        BlobStore store = opened;
+        if (store == null) {
+            store = opener.open();
+            opened = store;
+        }
+        return store;
+    }
+}

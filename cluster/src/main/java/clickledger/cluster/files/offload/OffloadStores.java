@@ -1,0 +1,56 @@
+package clickledger.cluster.files.offload;
+
+import clickledger.cluster.blob.S3BlobStore;
+import clickledger.cluster.config.Settings;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The two buckets that each hold every offloaded file, or none on a node that has no {@code offload.url}. Its calls wait. */
+public record OffloadStores(List<OffloadStore> each) {
+    private static final Logger LOG = LoggerFactory.getLogger(OffloadStores.class);
+
+    /** It doesn't reach for them yet. */
+    public static OffloadStores of(Settings settings) {
+        return new OffloadStores(settings.offloadUrls().stream()
+                .map(url -> new OffloadStore(url.address(), () -> new S3BlobStore(url)))
+                .toList());
+    }
+
+    /** Sorted, since nodes may differ in which they read first. */
+    public List<String> addresses() {
+        return each.stream().map(OffloadStore::address).sorted().toList();
+    }
+
+    /** Reads both copies through, and replaces a bad one by the other. It says no if neither is sound. */
+    public boolean mend(ShardId shard, FileRef file) throws IOException {
+        for (OffloadStore store : each) {
+            Optional<Receipt> receipt = store.receipt(shard, file);
+            if (receipt.isPresent()) {
+                return mend(shard, receipt.get(), each.getFirst(), each.getLast())
+                        && mend(shard, receipt.get(), each.getLast(), each.getFirst());
+            }
+        }
+        return false;
+    }
+
+    private static boolean mend(ShardId shard, Receipt receipt, OffloadStore store, OffloadStore other)
+            throws IOException {
+        try {
+            if (store.secure(shard, receipt, out -> other.download(shard, receipt, out))) {
+                LOG.info(
+                        "{} had no sound copy of {}, and now has",
+                        store.address(),
+                        receipt.file().name());
+            }
+            return true;
+        } catch (DamagedFileException _) {
+            return false;
+        }
+    }
+}

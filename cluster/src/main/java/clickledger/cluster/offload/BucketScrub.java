@@ -1,0 +1,110 @@
+package clickledger.cluster.offload;
+
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.offload.Offloaded;
+import clickledger.core.replica.ShardId;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Reads both copies of every offloaded file, and replaces a bad one by the other, or by a replica's if one is left. So it also fills
+ * a new bucket. It goes by the checkpoints, and believes no listing. For one thread, and its calls block.
+ */
+final class BucketScrub {
+    static final long FILL_STEP_BYTES = 1L << 30;
+
+    private static final long REST_MS = Duration.ofDays(30).toMillis();
+    private static final int MAX_LOST = 20;
+
+    /** What a file counts for at least, since it costs requests. */
+    private static final long LEAST_BYTES = 256 << 10;
+
+    private record Listed(ShardId shard, FileRef file) {}
+
+    private final ReplicaFiles replicas;
+    private final OffloadStores stores;
+    private long readBytes;
+
+    BucketScrub(ReplicaFiles replicas, OffloadStores stores) {
+        this.replicas = replicas;
+        this.stores = stores;
+    }
+
+    long readBytes() {
+        return readBytes;
+    }
+
+    /** It tries the lost files again, and then reads whole days or runs until it has passed {@code bytes}. */
+    Offloaded.Scrub goOn(Offloaded state, long nowMs, long bytes) throws IOException {
+        Offloaded.Scrub at = state.scrub();
+        Set<Offloaded.LostFile> lost = new LinkedHashSet<>();
+        for (Offloaded.LostFile earlier : at.lost()) {
+            check(earlier.shard(), earlier.file(), lost);
+        }
+        // More may have been lost than are noted.
+        boolean startsAgain = (at.lost().size() == MAX_LOST && lost.size() < MAX_LOST)
+                || (at.endedAtMs() != 0 && nowMs - at.endedAtMs() >= REST_MS);
+        if (at.endedAtMs() != 0 && !startsAgain) {
+            return new Offloaded.Scrub(at.stores(), "", at.endedAtMs(), List.copyOf(lost));
+        }
+        long endBytes = readBytes + bytes;
+        for (Map.Entry<String, Listed> next :
+                all(state).tailMap(startsAgain ? "" : at.after(), false).entrySet()) {
+            check(next.getValue().shard(), next.getValue().file(), lost);
+            if (readBytes >= endBytes) {
+                return new Offloaded.Scrub(at.stores(), next.getKey(), 0, List.copyOf(lost));
+            }
+        }
+        return new Offloaded.Scrub(at.stores(), "", nowMs, List.copyOf(lost));
+    }
+
+    /** A part that no replica gives is noted too, so that its files are read once it is back. */
+    private void check(ShardId shard, FileRef file, Set<Offloaded.LostFile> lost) throws IOException {
+        readBytes += stores.each().size() * Math.max(file.sizeBytes(), LEAST_BYTES);
+        boolean sound = CheckpointPart.isPart(file)
+                ? checkNamedBy(shard, file, lost)
+                : stores.mend(shard, file) || replicas.upload(shard, file);
+        if (!sound && lost.size() < MAX_LOST) {
+            lost.add(new Offloaded.LostFile(shard, file));
+        }
+    }
+
+    private boolean checkNamedBy(ShardId shard, FileRef part, Set<Offloaded.LostFile> lost) throws IOException {
+        List<FileRef> named;
+        try {
+            named = replicas.namedBy(shard, part);
+        } catch (FileNotFoundException _) {
+            return false;
+        }
+        for (FileRef file : named) {
+            check(shard, file, lost);
+        }
+        return true;
+    }
+
+    private NavigableMap<String, Listed> all(Offloaded state) throws IOException {
+        NavigableMap<String, Listed> all = new TreeMap<>();
+        BiConsumer<ShardId, FileRef> add = (shard, file) -> all.put(shard + "/" + file.name(), new Listed(shard, file));
+        if (state.throughPeriod() >= 0) {
+            replicas.daysThrough(state.throughPeriod())
+                    .forEach((shard, days) -> days.forEach(day -> add.accept(shard, day.part())));
+        }
+        for (int index = 0; index < state.throughPublishes().size(); index++) {
+            ShardId ledger = ShardId.ledger(index);
+            replicas.checkpoint(ledger).files().stream()
+                    .filter(file -> state.covers(ledger, file))
+                    .forEach(file -> add.accept(ledger, file));
+        }
+        return all;
+    }
+}

@@ -1,0 +1,195 @@
+package clickledger.cluster.offload;
+
+import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.files.offload.OffloadStore;
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.shard.LedgerFiles;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.store.RunNames;
+import clickledger.core.offload.Offloaded;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetNextSeal;
+import clickledger.core.time.GetClusterTime;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Copies old files from the replicas into both buckets, and then logs that they are {@link Offloaded}. Each step is safe at any later
+ * time, and beside any other offloader. For one thread, and its calls block. {@code docs/internals/offloading.md} has the rules.
+ */
+public final class Offloader {
+    /** Lookups and verdicts reach 62 days back, and their files span a day. */
+    private static final int DAYS_KEPT = 64;
+
+    private static final int RUNS_A_STEP = 16;
+
+    /** Asks the control shard's leader, and waits. */
+    public interface Control {
+        <R> R ask(Request<R> request);
+    }
+
+    private final BackupSource cluster;
+    private final Control control;
+    private final OffloadStores stores;
+    private final long hotMs;
+    private final LedgerLimits limits;
+    private final long nonce;
+    private final ReplicaFiles replicas;
+    private final BucketScrub scrub;
+    private boolean seenApart;
+
+    /** The {@code nonce} is a random number. */
+    public Offloader(
+            BackupSource cluster,
+            Control control,
+            OffloadStores stores,
+            Duration hot,
+            LedgerLimits limits,
+            long nonce) {
+        this.cluster = cluster;
+        this.control = control;
+        this.stores = stores;
+        this.limits = limits;
+        this.nonce = nonce;
+        hotMs = hot.toMillis();
+        replicas = new ReplicaFiles(cluster, stores);
+        scrub = new BucketScrub(replicas, stores);
+    }
+
+    /**
+     * Takes one step: it fills a bucket that is new, or offloads a day, or else some runs of each ledger shard. It says no if there was
+     * nothing to do.
+     */
+    public boolean advance() throws IOException {
+        Offloaded state = control.ask(new Offloaded.Read());
+        if (meetsNewStore(state)) {
+            return true;
+        }
+        if (!state.stores().containsAll(stores.addresses())) {
+            return change(state, fill(state));
+        }
+        int due = Math.min(
+                        cluster.spec().calendar().firstUncutPeriod(nowMs() - hotMs),
+                        control.ask(new GetNextSeal()).period() - DAYS_KEPT)
+                - 1;
+        if (due < cluster.spec().firstPeriod()) {
+            return false;
+        }
+        return change(state, due > state.throughPeriod() ? offloadDay(state, due) : offloadRuns(state, due));
+    }
+
+    /** Goes on with the cluster's scrub for about so many bytes, and gives how many it read. */
+    public long scrub(long bytes) throws IOException {
+        Offloaded state = control.ask(new Offloaded.Read());
+        long before = scrub.readBytes();
+        if (state.scrub().stores().equals(stores.addresses())) {
+            change(state, state.with(state.stores(), scrub.goOn(state, nowMs(), bytes)));
+        }
+        return scrub.readBytes() - before;
+    }
+
+    /** A bucket is marked only once the log has stopped counting on it, so that an emptied one can't pass for full. */
+    private boolean meetsNewStore(Offloaded state) throws IOException {
+        if (!seenApart) {
+            stores.each().getFirst().requireApartFrom(stores.each().getLast(), nonce);
+            seenApart = true;
+        }
+        List<OffloadStore> blank = new ArrayList<>();
+        List<String> full = new ArrayList<>(state.stores());
+        for (OffloadStore store : stores.each()) {
+            if (!store.isMarked()) {
+                blank.add(store);
+                full.remove(store.address());
+            }
+        }
+        if (blank.isEmpty() && state.scrub().stores().equals(stores.addresses())) {
+            return false;
+        }
+        change(
+                state,
+                state.with(
+                        full,
+                        Offloaded.Scrub.of(stores.addresses(), state.scrub().lost())));
+        for (OffloadStore store : blank) {
+            store.mark();
+        }
+        return true;
+    }
+
+    /** A file that is lost for good must not stop all offloading, but two wrong URLs must. */
+    private Offloaded fill(Offloaded state) throws IOException {
+        Offloaded.Scrub next = scrub.goOn(state, nowMs(), BucketScrub.FILL_STEP_BYTES);
+        if (!next.lost().isEmpty() && Collections.disjoint(state.stores(), stores.addresses())) {
+            throw new IOException(
+                    "neither bucket has " + next.lost().getFirst().file().name()
+                            + (state.stores().isEmpty()
+                                    ? ""
+                                    : ", which was offloaded to " + String.join(" and ", state.stores())
+                                            + "; change one URL at a time"));
+        }
+        return state.with(next.endedAtMs() == 0 ? state.stores() : stores.addresses(), next);
+    }
+
+    /** Days without files go with the one before. */
+    private Offloaded offloadDay(Offloaded state, int due) throws IOException {
+        Map<ShardId, List<ArchiveState.Day>> days = replicas.daysThrough(due);
+        int[] periods = days.values().stream()
+                .flatMap(List::stream)
+                .mapToInt(ArchiveState.Day::period)
+                .filter(period -> period > state.throughPeriod())
+                .distinct()
+                .sorted()
+                .limit(2)
+                .toArray();
+        for (Map.Entry<ShardId, List<ArchiveState.Day>> shard : days.entrySet()) {
+            for (ArchiveState.Day day : shard.getValue()) {
+                if (periods.length > 0 && day.period() == periods[0]) {
+                    for (FileRef file : replicas.namedBy(shard.getKey(), day.part())) {
+                        replicas.secure(shard.getKey(), file);
+                    }
+                }
+            }
+        }
+        return state.withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
+    }
+
+    private Offloaded offloadRuns(Offloaded state, int due) throws IOException {
+        Offloaded next = state;
+        for (ShardId ledger : cluster.spec().initialMap().ledgerShards()) {
+            List<FileRef> runs = LedgerFiles.finalRuns(
+                            due, cluster.spec(), replicas.checkpoint(ledger), limits, run -> state.covers(ledger, run))
+                    .limit(RUNS_A_STEP)
+                    .toList();
+            if (!runs.isEmpty()) {
+                replicas.requireOnAllVoters(ledger, runs);
+                for (FileRef run : runs) {
+                    replicas.secure(ledger, run);
+                }
+                next = next.withRunsThrough(
+                        ledger.index(),
+                        RunNames.lastPublishOf(runs.getLast().name()).orElseThrow());
+            }
+        }
+        return next;
+    }
+
+    /** Says whether that was a change. */
+    private boolean change(Offloaded from, Offloaded to) {
+        if (!from.equals(to) && !control.ask(new Offloaded.Change(from, to)).equals(to)) {
+            throw new CancellationException("another node has offloaded meanwhile");
+        }
+        return !from.equals(to);
+    }
+
+    private long nowMs() {
+        return control.ask(new GetClusterTime()).nowMs();
+    }
+}

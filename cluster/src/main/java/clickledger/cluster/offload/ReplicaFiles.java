@@ -1,0 +1,134 @@
+package clickledger.cluster.offload;
+
+import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.files.offload.OffloadStore;
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.cluster.files.offload.Receipt;
+import clickledger.core.clicks.ClickProgress;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Birth;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The replicas' old files as the {@link Offloader} reaches them, from any node. Its calls block. */
+record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
+    /** The newest in reach. */
+    Checkpoint checkpoint(ShardId shard) throws IOException {
+        return cluster.nodes(shard).stream()
+                .flatMap(node -> cluster.checkpoint(shard, node).stream())
+                .max(Comparator.comparingLong(Checkpoint::index))
+                .orElseThrow(() -> awaitCheckpoint(shard, "has no checkpoint in reach"));
+    }
+
+    /**
+     * The days up to the period of every click shard that was born by its cut. A later child has no file of those days that its parent
+     * lacks. The map may not have a child yet, but its parent's checkpoint does.
+     */
+    Map<ShardId, List<ArchiveState.Day>> daysThrough(int period) throws IOException {
+        long cutMs = cluster.spec().calendar().cutMs(period);
+        Map<ShardId, List<ArchiveState.Day>> days = new LinkedHashMap<>();
+        Deque<ShardId> due = new ArrayDeque<>(cluster.spec().initialMap().clickShards());
+        while (!due.isEmpty()) {
+            ShardId shard = due.removeFirst();
+            ClickProgress progress = ClickProgress.of(checkpoint(shard));
+            if (progress.stampMs() < cutMs
+                    || progress.archive().listed().stream().anyMatch(segment -> segment.firstStampMs() < cutMs)) {
+                throw awaitCheckpoint(shard, "has yet to close the manifest of " + BillingCalendar.name(period));
+            }
+            days.put(
+                    shard,
+                    progress.archive().days().stream()
+                            .filter(day -> day.period() <= period)
+                            .toList());
+            for (Birth birth : progress.births()) {
+                if (birth.stampMs() <= cutMs && !days.containsKey(birth.child()) && !due.contains(birth.child())) {
+                    due.add(birth.child());
+                }
+            }
+        }
+        return days;
+    }
+
+    /** A voter that had yet to merge them would take the runs that it has in their place for offloaded too. */
+    void requireOnAllVoters(ShardId shard, List<FileRef> runs) throws IOException {
+        List<Integer> voters = cluster.voters(shard);
+        if (voters.isEmpty()
+                || !voters.stream()
+                        .allMatch(node -> cluster.checkpoint(shard, node)
+                                .filter(own -> Set.copyOf(own.files()).containsAll(runs))
+                                .isPresent())) {
+            throw awaitCheckpoint(
+                    shard,
+                    "has a replica that is away, or lacks " + runs.getLast().name());
+        }
+    }
+
+    List<FileRef> namedBy(ShardId shard, FileRef part) throws IOException {
+        for (int node : cluster.nodes(shard)) {
+            ByteArrayOutputStream content = new ByteArrayOutputStream();
+            if (read(shard, part, node, content).isPresent()) {
+                return CheckpointPart.namedIn(part.name(), content.toByteArray());
+            }
+        }
+        throw new FileNotFoundException("no replica of " + shard + " gives " + part.name());
+    }
+
+    /** Returns only once both buckets have given the file back whole. They may be all that has it, if it was offloaded before. */
+    void secure(ShardId shard, FileRef file) throws IOException {
+        if (!upload(shard, file) && !stores.mend(shard, file)) {
+            throw new IOException("no replica of " + shard + " gives a sound copy of " + file.name());
+        }
+    }
+
+    /** Says no if the replicas don't give it. A run's name has no hash, so a majority of them must agree on that. */
+    boolean upload(ShardId shard, FileRef file) throws IOException {
+        int needed = shard.kind() == ShardId.Kind.CLICK
+                ? 1
+                : Math.max(cluster.voters(shard).size(), cluster.nodes(shard).size()) / 2 + 1;
+        List<Receipt> seen = new ArrayList<>();
+        for (int node : cluster.nodes(shard)) {
+            Optional<Receipt> receipt = read(shard, file, node, OutputStream.nullOutputStream());
+            receipt.ifPresent(seen::add);
+            if (receipt.isPresent() && Collections.frequency(seen, receipt.get()) >= needed) {
+                for (OffloadStore store : stores.each()) {
+                    store.secure(shard, receipt.get(), out -> cluster.download(shard, node, file, out));
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Optional<Receipt> read(ShardId shard, FileRef file, int node, OutputStream into) {
+        try {
+            return Optional.of(Receipt.of(file, out -> cluster.download(shard, node, file, out), into))
+                    .filter(receipt -> receipt.describes(file));
+        } catch (IOException | DamagedFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** An idle shard takes none unless it is asked. */
+    private IOException awaitCheckpoint(ShardId shard, String why) {
+        var _ = cluster.askForCheckpoint(shard);
+        return new IOException(shard + " " + why);
+    }
+}

@@ -1,0 +1,93 @@
+package clickledger.core.offload;
+
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Format;
+import clickledger.core.ledger.store.RunNames;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Which files have left the replicas for the two buckets. The control shard holds it, and what it covers only grows.
+ *
+ * @param throughPeriod it covers the files that the parts of all days up to this one name, in every click shard
+ * @param throughPublishes by ledger shard, the last publish of the runs that it covers
+ * @param stores the addresses of the buckets that are known to have been given all those files
+ */
+@Format(value = "offload.state", since = 3)
+public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<String> stores, Scrub scrub) {
+    public static final Offloaded NONE = new Offloaded(-1, List.of(), List.of(), Scrub.of(List.of(), List.of()));
+
+    /** Asks the control shard's leader. */
+    @Format(value = "offload.read", since = 3)
+    public record Read() implements Request<Offloaded> {}
+
+    /** Also the log entry. It has no effect unless the state is still {@code from}. The answer is the state after it. */
+    @Format(value = "offload.change", since = 3)
+    public record Change(Offloaded from, Offloaded to) implements Request<Offloaded> {}
+
+    /** One that neither bucket has whole. */
+    public record LostFile(ShardId shard, FileRef file) {}
+
+    /**
+     * The cluster's one pass over the buckets.
+     *
+     * @param after the last day or run that it has read
+     * @param endedAtMs 0 while it goes on
+     */
+    public record Scrub(List<String> stores, String after, long endedAtMs, List<LostFile> lost) {
+        /** A new pass. */
+        public static Scrub of(List<String> stores, List<LostFile> lost) {
+            return new Scrub(stores, "", 0, lost);
+        }
+    }
+
+    public boolean isEmpty() {
+        return throughPeriod < 0 && throughPublishes.isEmpty();
+    }
+
+    /** Whether a file of a checkpoint's list is an offloaded run, or a part whose files are offloaded. The part itself never is. */
+    public boolean covers(ShardId shard, FileRef listed) {
+        return switch (shard.kind()) {
+            case CLICK ->
+                throughPeriod >= 0
+                        && ArchiveNames.isOfADay(listed.name())
+                        && listed.name().compareTo(ArchiveNames.ofDay(throughPeriod)) <= 0;
+            case LEDGER ->
+                shard.index() < throughPublishes.size()
+                        && RunNames.lastPublishOf(listed.name()).orElse(Long.MAX_VALUE)
+                                <= throughPublish(shard.index());
+            case CONTROL -> false;
+        };
+    }
+
+    public Offloaded withDaysThrough(int period) {
+        return new Offloaded(Math.max(period, throughPeriod), throughPublishes, stores, scrub);
+    }
+
+    public Offloaded withRunsThrough(int ledger, long publish) {
+        List<Long> publishes = IntStream.range(0, Math.max(ledger + 1, throughPublishes.size()))
+                .mapToObj(index -> Math.max(throughPublish(index), index == ledger ? publish : -1))
+                .toList();
+        return new Offloaded(throughPeriod, publishes, stores, scrub);
+    }
+
+    public Offloaded with(List<String> newStores, Scrub newScrub) {
+        return new Offloaded(throughPeriod, throughPublishes, newStores, newScrub);
+    }
+
+    /** This, but covering all that the other does too. */
+    public Offloaded atLeast(Offloaded other) {
+        Offloaded both = withDaysThrough(other.throughPeriod);
+        for (int ledger = 0; ledger < other.throughPublishes.size(); ledger++) {
+            both = both.withRunsThrough(ledger, other.throughPublish(ledger));
+        }
+        return both;
+    }
+
+    private long throughPublish(int ledger) {
+        return ledger < throughPublishes.size() ? throughPublishes.get(ledger) : -1;
+    }
+}

@@ -1,0 +1,256 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
+import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.offload.Offloader;
+import clickledger.core.backup.Gap;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.model.Attempt;
+import clickledger.core.offload.Offloaded;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Old days go to buckets that fail and lie. At each deletion the world checks that both truly had the file. */
+class OffloadSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+    private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 12);
+
+    private final OffloadScript script = new OffloadScript(0, Setup.small(4, false, 40));
+
+    @Test
+    void leadersThatOverlapAmidFaultsLoseNothing() {
+        List<List<String>> failures = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                OffloadSimulationTest::runWithFaults);
+        assertThat(failures.stream().flatMap(List::stream))
+                .anyMatch(failure -> failure.contains("the bucket doesn't answer"));
+    }
+
+    private static List<String> runWithFaults(long seed) {
+        OffloadScript run = new OffloadScript(seed, Setup.draw(seed));
+        run.age(40);
+        AtomicBoolean paused = new AtomicBoolean();
+        run.pause = () -> {
+            if (run.random.nextInt(200) == 0 && !paused.getAndSet(true)) {
+                run.advance(run.newOffloader());
+                paused.set(false);
+            }
+        };
+        run.failingShare = 0.003;
+        run.schedule.faults().start();
+        Offloader leader = run.newOffloader();
+        for (int step = 0; step < 12; step++) {
+            run.advance(leader);
+            run.schedule.work(8, 0);
+        }
+        run.schedule.faults().heal();
+        run.failingShare = 0;
+        run.pause = () -> {};
+        long endMs = run.schedule.sealAll();
+        run.offloadAll();
+        run.awaitEviction();
+        assertThat(run.state().throughPeriod())
+                .isGreaterThanOrEqualTo(run.world.spec().firstPeriod());
+        run.schedule.audit(Math.max(endMs, run.schedule.sealAll()));
+        return run.failures;
+    }
+
+    @Test
+    void ledgerRunsThatNoMergeTakesFollowAndAnEmptiedNodeCopiesNone() throws IOException {
+        for (int request = 0; request < 300; request++) {
+            script.schedule
+                    .writers()
+                    .sendAttempts(List.of(new Attempt(
+                            "c" + request, 1, 1, script.schedule.time().nowMs(), 1, null)));
+            script.schedule.sendThenSkip(1, 60_000);
+            script.world.scheduler().runFor(1000);
+        }
+        script.age(0);
+        script.offloadAll();
+        script.awaitEviction();
+        assertThat(script.disks.get("far").list("")).anyMatch(folder -> folder.startsWith("ledger-"));
+
+        script.failingShare = 1;
+        Node emptied = script.world.node(1);
+        emptied.crash();
+        emptied.mount(emptied.newDisk(), emptied.configDisk());
+        emptied.start();
+        script.schedule.sendThenSkip(3, 60_000);
+        long endMs = script.schedule.sealAll();
+        assertThat(script.copiesLeft()).isEmpty();
+
+        script.failingShare = 0;
+        script.schedule.audit(endMs);
+    }
+
+    @Test
+    void aChildDeletesWhatItHasInheritedAndALaterOneNeverGetsIt() {
+        GrowthOperator operator = new GrowthOperator(script.world);
+        script.schedule.work(30, 2);
+        operator.want(1);
+        operator.awaitEnd();
+        script.age(20);
+        script.offloadAll();
+        script.awaitEviction();
+
+        script.failingShare = 1;
+        operator.want(2);
+        operator.awaitEnd();
+        script.failingShare = 0;
+
+        script.schedule.work(20, 0);
+        script.schedule.audit(script.schedule.sealAll());
+        assertThat(script.copiesLeft()).isEmpty();
+    }
+
+    @Test
+    void aBackupLeavesThemOutAndTheRestoredClusterSharesTheBuckets() throws IOException {
+        offloadSomeDays();
+        SimulatedDisk disk = new SimulatedDisk(script.random.split());
+        Schedule.Confirmed confirmed = script.schedule.confirmed();
+        Backup.Result backup = new Backup(
+                        new SimulatedBackupSource(script.schedule, 0), new BackupFolder(disk), _ -> {})
+                .take(1, false);
+        assertThat(backup.lostFiles()).isEmpty();
+
+        OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
+        restored.disks.putAll(script.disks);
+        Restore restore = Restore.of(new BackupFolder(disk), null, Map.of("offload.url", "s3://near"));
+        restored.world.restore(restore);
+        restored.schedule.continueFrom(script.schedule, restore.snapshot().completeThroughMs(), confirmed);
+        RestoreTest.accept(restored.world, new Gap.Accept(restore.snapshot().completeThroughMs(), "test"));
+        RestoreTest.accept(restored.world, new TokenRequests.AcceptRestored("test"));
+        restored.schedule.sealAll();
+        restored.offloadAll();
+
+        assertThat(restored.state().throughPeriod())
+                .isGreaterThan(script.state().throughPeriod());
+        restored.schedule.audit(restored.schedule.sealAll());
+    }
+
+    @Test
+    void theScrubMendsEitherCopyAndNamesAFileThatBothLackUntilItIsBack() throws IOException {
+        offloadSomeDays();
+        SimulatedDisk near = script.disks.get("near");
+        SimulatedDisk far = script.disks.get("far");
+        List<String> keys =
+                near.list("archive").stream().map(name -> "archive/" + name).toList();
+        List<byte[]> sound = keys.stream().map(key -> near.peek(key).clone()).toList();
+        near.flipBit(keys.get(0));
+        far.delete(keys.get(1));
+        near.flipBit(keys.get(2));
+        far.flipBit(keys.get(2));
+        far.delete("receipts");
+        script.schedule
+                .time()
+                .advanceTo(script.schedule.time().nowMs() + Duration.ofDays(30).toMillis());
+
+        script.newOffloader().scrub(1L << 40);
+        assertThat(script.state().scrub().lost())
+                .map(lost -> "archive/" + lost.file().name())
+                .containsExactly(keys.get(2));
+        near.replace(keys.get(2), sound.get(2));
+        script.newOffloader().scrub(1);
+
+        assertThat(script.state().scrub().lost()).isEmpty();
+        assertThat(keys).map(near::peek).containsExactlyElementsOf(sound);
+        assertThat(keys).map(far::peek).containsExactlyElementsOf(sound);
+    }
+
+    @Test
+    void anEmptiedBucketIsFilledAndTwoNewOnesAreRefused() throws IOException {
+        offloadSomeDays();
+        script.disks.put("far", new SimulatedDisk(script.random.split()));
+        script.offloadAll();
+        assertThat(script.disks.get("far").list("archive"))
+                .isNotEmpty()
+                .isEqualTo(script.disks.get("near").list("archive"));
+
+        script.disks.clear();
+        List.of("one", "two").forEach(address -> script.disks.put(address, new SimulatedDisk(script.random.split())));
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+        script.schedule.faults().awaitRecovery();
+        tryAFewTimes();
+        assertThat(script.failures.getLast()).contains("change one URL at a time");
+        assertThat(script.state().stores()).containsExactly("far", "near");
+    }
+
+    @Test
+    void twoAddressesOfOneBucketGetNothing() {
+        script.disks.put("far", script.disks.get("near"));
+        script.age(20);
+        tryAFewTimes();
+        assertThat(script.failures.getLast()).contains("are the same store");
+        assertThat(script.state().isEmpty()).isTrue();
+    }
+
+    @Test
+    void norDoesABucketThatConfirmsUploadsAndDropsThem() {
+        script.leadersView = real ->
+                Interposer.wrap(BlobStore.class, real, "create", (_, _) -> new MemoryFileStore().create("dropped"));
+        script.age(20);
+        tryAFewTimes();
+        assertThat(script.failures.getLast()).contains("doesn't give the same bytes back");
+        assertThat(script.state().isEmpty()).isTrue();
+    }
+
+    @Test
+    void replicasKeepWhatAWrongLeaderHasOnlyLoggedUntilTheScrubHasUploadedIt() throws IOException {
+        script.offloadAll();
+        script.age(20);
+        Offloaded state = script.state();
+        script.inspector.ask(
+                ShardId.CONTROL,
+                new Offloaded.Change(
+                        state, state.withDaysThrough(script.world.spec().firstPeriod())));
+        script.world.scheduler().runFor(30_000);
+        assertThat(script.copiesLeft()).isNotEmpty();
+
+        script.newOffloader().scrub(1L << 40);
+
+        script.awaitEviction();
+    }
+
+    /** It shows that the world notices. The planted bug is that the leader's probe of the two buckets goes nowhere. */
+    @Test
+    void aDeletionThatLeavesOneCopyIsCaught() {
+        script.disks.put("far", script.disks.get("near"));
+        script.leadersView = real -> Interposer.around(
+                BlobStore.class,
+                real,
+                (method, arguments, call) ->
+                        method.equals("put") && arguments[0].toString().startsWith("probes/") ? null : call.get());
+
+        assertThatThrownBy(this::offloadSomeDays)
+                .hasMessageContaining("which the durable checkpoint names, was deleted");
+    }
+
+    private void offloadSomeDays() {
+        script.age(30);
+        script.offloadAll();
+        script.awaitEviction();
+    }
+
+    private void tryAFewTimes() {
+        for (int step = 0; step < 10; step++) {
+            script.advance(script.newOffloader());
+        }
+    }
+}
