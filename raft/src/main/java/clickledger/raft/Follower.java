@@ -15,6 +15,9 @@ public final class Follower {
     /** While true it is unknown where the logs agree, and only one empty append is on the way. */
     private boolean probing = true;
 
+    /** See {@link Leader#setLate}. */
+    private boolean late;
+
     private long round;
     private int silentTicks;
     private int stuckTicks;
@@ -57,8 +60,20 @@ public final class Follower {
         }
     }
 
+    boolean isLate() {
+        return late;
+    }
+
+    void setLate(boolean now) {
+        late = now;
+        sendEntries();
+    }
+
     void heartbeat(long ofRound) {
         output.send(id, new Message.Heartbeat(term, Math.min(log.commitIndex(), matchIndex), ofRound));
+        if (late) {
+            sendWindow();
+        }
     }
 
     void heard(Message.Heard heard) {
@@ -92,11 +107,18 @@ public final class Follower {
         }
     }
 
+    /** A late follower's entries wait for its next heartbeat, unless they fill an append. */
+    void sendEntries() {
+        if (!late || (nextIndex > log.baseIndex() && log.bytesBetween(nextIndex - 1, log.lastIndex()) >= tuning.appendBytes())) {
+            sendWindow();
+        }
+    }
+
     /**
      * Sends what the window allows, without waiting for earlier appends to be answered. Trimmed entries can't be weighed, so
      * it sends nothing while any of those is unanswered.
      */
-    void sendEntries() {
+    private void sendWindow() {
         while (!probing
                 && matchIndex >= log.baseIndex()
                 && nextIndex <= log.lastIndex()

@@ -1,5 +1,7 @@
 package clickledger.raft;
 
+import java.util.function.Predicate;
+
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
     private record Read(long round, Runnable then) {}
 
+    /** What a quorum must store, and which round of heartbeats it must answer. */
+    public record Awaited(long index, long round) {}
+
     private final MemberId self;
     private final long term;
     private final Log log;
@@ -30,6 +35,7 @@ public final class Leader {
     private List<MemberId> learners = List.of();
     private long syncedIndex = -1;
     private long round;
+    private long readRound;
     private @Nullable MemberId successor;
     private int transferTicks;
     private boolean ended;
@@ -90,12 +96,34 @@ public final class Leader {
 
     /** Starts a round of heartbeats. Call it several times in each election timeout. */
     public void heartbeat() {
-        if (!ended) {
-            round++;
-            followers.values().forEach(follower -> follower.heartbeat(round));
-            // A lone voter gets no answers.
-            confirmReads();
+        beginRound(true);
+    }
+
+    /**
+     * Names the followers that are sent nothing between calls of {@link #heartbeat}, so that they store many entries with one
+     * sync. Those that are late no longer get at once what they lack.
+     */
+    public void setLate(Collection<MemberId> members) {
+        if (ended) {
+            return;
         }
+        for (Follower follower : followers.values()) {
+            boolean wasLate = follower.isLate();
+            follower.setLate(members.contains(follower.id()) && !isTransferring());
+            if (wasLate && !follower.isLate() && !reads.isEmpty()) {
+                follower.heartbeat(round);
+            }
+        }
+    }
+
+    /** What all its writes and reads so far need. */
+    public Awaited awaited() {
+        return new Awaited(log.lastIndex(), readRound);
+    }
+
+    /** Whether a quorum of just these members has done that. */
+    public boolean isMetBy(Awaited awaited, Predicate<MemberId> members) {
+        return log.voters().isQuorum(member -> members.test(member) && storedBy(member) >= awaited.index() && answeredBy(member) >= awaited.round());
     }
 
     /** Names the members that get entries though they don't vote, so that they can catch up before they do. */
@@ -128,6 +156,7 @@ public final class Leader {
         }
         successor = to;
         transferTicks = tuning.electionTicks();
+        setLate(List.of());
         offerLead();
         return true;
     }
@@ -139,8 +168,9 @@ public final class Leader {
 
     /** Runs {@code then} once a quorum has shown after this call that it knows no later term, unless it steps down first. */
     void confirm(Runnable then) {
-        reads.add(new Read(round + 1, then));
-        heartbeat();
+        readRound = round + 1;
+        reads.add(new Read(readRound, then));
+        beginRound(false);
     }
 
     /** Says whether it still hears a quorum. */
@@ -189,6 +219,19 @@ public final class Leader {
         ended = true;
     }
 
+    private void beginRound(boolean withLate) {
+        if (!ended) {
+            round++;
+            for (Follower follower : followers.values()) {
+                if (withLate || !follower.isLate()) {
+                    follower.heartbeat(round);
+                }
+            }
+            // A lone voter gets no answers.
+            confirmReads();
+        }
+    }
+
     /** The followers get the entry while this member syncs it. Its own copy counts only afterwards. */
     private void append(Entry entry) {
         log.append(entry);
@@ -207,9 +250,7 @@ public final class Leader {
     }
 
     private void advanceCommit() {
-        long index = log.voters()
-                .reachedByQuorum(member ->
-                        member.equals(self) ? syncedIndex : follower(member).matchIndex());
+        long index = log.voters().reachedByQuorum(this::storedBy);
         // An entry of an earlier term may be replaced even though a majority has it, so it commits only with a later
         // one.
         if (index > log.commitIndex() && log.term(index) == term) {
@@ -222,9 +263,10 @@ public final class Leader {
     }
 
     private void confirmReads() {
-        long confirmedRound = log.voters()
-                .reachedByQuorum(
-                        member -> member.equals(self) ? round : follower(member).round());
+        if (reads.isEmpty()) {
+ return;
+ }
+ long confirmedRound = log.voters().reachedByQuorum(this::answeredBy);
         while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
             reads.removeFirst().then().run();
         }
@@ -250,6 +292,14 @@ public final class Leader {
                 follower.probe();
             }
         }
+    }
+
+    private long storedBy(MemberId voter) {
+        return voter.equals(self) ? syncedIndex : follower(voter).matchIndex();
+    }
+
+    private long answeredBy(MemberId voter) {
+        return voter.equals(self) ? round : follower(voter).round();
     }
 
     private Follower follower(MemberId voter) {

@@ -1,5 +1,7 @@
 package clickledger.cluster.group;
 
+import java.util.ArrayList;
+
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.StallTimer;
 import clickledger.core.replica.Done;
@@ -49,6 +51,7 @@ public final class Leadership {
     private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
     private StallTimer commits = new StallTimer(RaftNetwork.TICK_MS);
     private @Nullable Leader leader;
+    private @Nullable LateFollowers late;
     private IntPredicate computes = _ -> true;
     private boolean ended;
 
@@ -233,6 +236,20 @@ public final class Leadership {
         }
     }
 
+    /** Call it within a step of the member. */
+    void heartbeat() {
+        if (leader != null && late != null) {
+            List<MemberId> storing = new ArrayList<>();
+            for (Follower follower : leader.followers()) {
+                if (!computes.test(follower.id().node()) ) {
+                    storing.add(follower.id());
+                }
+            }
+            late.setStoring(storing);
+            leader.heartbeat();
+        }
+    }
+
     Stream<Follower> followers() {
         return leader == null ? Stream.empty() : leader.followers().stream();
     }
@@ -270,7 +287,8 @@ public final class Leadership {
         Leader current = ended ? null : raft.leader();
         if (!Objects.equals(current, leader)) {
             leader = current;
-            // What a member said before this term says little about it now.
+ late = current == null ? null : new LateFollowers(current, loop, steps);
+ // What a member said before this term says little about it now.
             heard.clear();
             stored.clear();
             commits = new StallTimer(RaftNetwork.TICK_MS);
@@ -287,8 +305,11 @@ public final class Leadership {
             Proposal next = proposals.removeFirst();
             if (!current.propose(next.payload())) {
                 next.onRefused().run();
-            }
-        }
+ }
+ }
+ if (late != null) {
+ late.settle();
+ }
     }
 
     void end() {

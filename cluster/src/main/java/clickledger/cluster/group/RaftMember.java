@@ -366,8 +366,8 @@ public final class RaftMember {
             if (leader != null && unsyncedBytes > MAX_UNSYNCED_BYTES) {
                 // The followers commit without this disk, so nothing else bounds what waits for it.
                 raft.stepDown();
-            } else if (leader != null && heartbeat) {
-                leader.heartbeat();
+            } else if (heartbeat) {
+ leadership.heartbeat();
             }
         });
     }

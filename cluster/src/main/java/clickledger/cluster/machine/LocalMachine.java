@@ -9,6 +9,7 @@ import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -103,19 +104,27 @@ public final class LocalMachine implements Machine, AutoCloseable {
     record OnEventLoop(EventLoop thread, Executor pool) implements NodeLoop {
         @Override
         public void execute(Runnable task) {
-            unlessClosed(() -> thread.execute(task));
+            try {
+ thread.execute(task);
+ } catch (RejectedExecutionException e) {
+ throwUnlessClosed(e);
+ }
         }
 
         @Override
         public void schedule(long delayMs, Runnable task) {
-            unlessClosed(() -> {
-                var _ = thread.schedule(task, delayMs, TimeUnit.MILLISECONDS).addListener(ran -> {
-                    if (!ran.isSuccess() && !ran.isCancelled()) {
-                        LoggerFactory.getLogger(LocalMachine.class)
-                                .error("a task on the node's loop failed", ran.cause());
-                    }
-                });
-            });
+            var _ = alarm(delayMs, task);
+        }
+
+        @Override
+        public Alarm alarm(long delayMs, Runnable task) {
+            try {
+                Future<?> timer = thread.schedule(() -> runLogged(task), delayMs, TimeUnit.MILLISECONDS);
+                return () -> timer.cancel(false);
+            } catch (RejectedExecutionException e) {
+                throwUnlessClosed(e);
+                return () -> {};
+            }
         }
 
         @Override
@@ -144,13 +153,17 @@ public final class LocalMachine implements Machine, AutoCloseable {
             }
         }
 
-        private void unlessClosed(Runnable submit) {
+        private static void runLogged(Runnable task) {
             try {
-                submit.run();
-            } catch (RejectedExecutionException e) {
-                if (!thread.isShuttingDown()) {
-                    throw e;
-                }
+                task.run();
+            } catch (RuntimeException | Error e) {
+                LoggerFactory.getLogger(LocalMachine.class).error("a task on the node's loop failed", e);
+            }
+        }
+
+        private void throwUnlessClosed(RejectedExecutionException rejection) {
+            if (!thread.isShuttingDown()) {
+                throw rejection;
             }
         }
     }

@@ -1,5 +1,7 @@
 package clickledger.cluster.machine;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import clickledger.core.replica.Done;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +12,23 @@ import java.util.concurrent.Executor;
  * wait. Its methods are safe for any thread.
  */
 public interface NodeLoop extends Executor {
+    /** A timer that can be called off, on the loop. */
+    interface Alarm {
+        void cancel();
+    }
+
     void schedule(long delayMs, Runnable task);
+
+    /** For a task that is seldom due. A real loop doesn't wake for one that was cancelled. */
+    default Alarm alarm(long delayMs, Runnable task) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        schedule(delayMs, () -> {
+            if (!cancelled.get()) {
+                task.run();
+            }
+        });
+        return () -> cancelled.set(true);
+    }
 
     /** The monotonic clock, from an arbitrary start. */
     long elapsedMs();

@@ -39,6 +39,10 @@ final class Clients {
         if (world.chance(weather.changes())) {
             changeVoters(host);
         }
+        if (world.chance(weather.proposals() / 4)) {
+            List<MemberId> late = someMembers(0);
+            machine.tell(leader -> leader.setLate(late));
+        }
         if (world.chance(weather.transfers())) {
             machine.ask(leader -> leader.transfer(world.any(world.hosts).id()));
         }
