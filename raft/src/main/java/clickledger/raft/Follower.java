@@ -109,7 +109,9 @@ public final class Follower {
 
     /** A late follower's entries wait for its next heartbeat, unless they fill an append. */
     void sendEntries() {
-        if (!late || (nextIndex > log.baseIndex() && log.bytesBetween(nextIndex - 1, log.lastIndex()) >= tuning.appendBytes())) {
+        if (!late
+                || (nextIndex > log.baseIndex()
+                        && log.bytesBetween(nextIndex - 1, log.lastIndex()) >= tuning.appendBytes())) {
             sendWindow();
         }
     }

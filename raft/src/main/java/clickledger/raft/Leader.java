@@ -1,7 +1,5 @@
 package clickledger.raft;
 
-import java.util.function.Predicate;
-
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +122,10 @@ public final class Leader {
 
     /** Whether a quorum of just these members has done that. */
     public boolean isMetBy(Awaited awaited, Predicate<MemberId> members) {
-        return log.voters().isQuorum(member -> members.test(member) && storedBy(member) >= awaited.index() && answeredBy(member) >= awaited.round());
+        return log.voters()
+                .isQuorum(member -> members.test(member)
+                        && storedBy(member) >= awaited.index()
+                        && answeredBy(member) >= awaited.round());
     }
 
     /** Names the members that get entries though they don't vote, so that they can catch up before they do. */
@@ -264,9 +266,9 @@ public final class Leader {
 
     private void confirmReads() {
         if (reads.isEmpty()) {
- return;
- }
- long confirmedRound = log.voters().reachedByQuorum(this::answeredBy);
+            return;
+        }
+        long confirmedRound = log.voters().reachedByQuorum(this::answeredBy);
         while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
             reads.removeFirst().then().run();
         }

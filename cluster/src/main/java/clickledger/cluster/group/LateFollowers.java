@@ -5,7 +5,6 @@ import clickledger.raft.Leader;
 import clickledger.raft.MemberId;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class LateFollowers {
     private final NodeLoop loop;
     private final Consumer<Runnable> steps;
     private List<MemberId> storing = List.of();
-    
+
     private @Nullable Timed timed;
     private int streak;
 
@@ -60,7 +59,10 @@ final class LateFollowers {
     void settle() {
         if (timed != null && !timed.isMet && leader.isMetBy(timed.awaited, _ -> true)) {
             timed.isMet = true;
-            usualMs += Math.clamp(loop.elapsedMs() - timed.sinceMs - usualMs, -MEDIAN_STEP_MS, streak < QUICK_STREAK ? MEDIAN_STEP_MS : 0);
+            usualMs += Math.clamp(
+                    loop.elapsedMs() - timed.sinceMs - usualMs,
+                    -MEDIAN_STEP_MS,
+                    streak < QUICK_STREAK ? MEDIAN_STEP_MS : 0);
         }
         if (timed != null && timed.isMet && leader.isMetBy(timed.awaited, this::computes)) {
             timed.alarm.cancel();
@@ -75,10 +77,10 @@ final class LateFollowers {
     }
 
     private boolean computes(MemberId member) {
- return !storing.contains(member);
- }
+        return !storing.contains(member);
+    }
 
- private void hurry() {
+    private void hurry() {
         streak = 0;
         leader.setLate(List.of());
     }

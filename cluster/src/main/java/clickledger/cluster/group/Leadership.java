@@ -1,7 +1,5 @@
 package clickledger.cluster.group;
 
-import java.util.ArrayList;
-
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.StallTimer;
 import clickledger.core.replica.Done;
@@ -14,6 +12,7 @@ import clickledger.raft.Payload;
 import clickledger.raft.Raft;
 import clickledger.raft.Voters;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -241,7 +240,7 @@ public final class Leadership {
         if (leader != null && late != null) {
             List<MemberId> storing = new ArrayList<>();
             for (Follower follower : leader.followers()) {
-                if (!computes.test(follower.id().node()) ) {
+                if (!computes.test(follower.id().node())) {
                     storing.add(follower.id());
                 }
             }
@@ -287,8 +286,8 @@ public final class Leadership {
         Leader current = ended ? null : raft.leader();
         if (!Objects.equals(current, leader)) {
             leader = current;
- late = current == null ? null : new LateFollowers(current, loop, steps);
- // What a member said before this term says little about it now.
+            late = current == null ? null : new LateFollowers(current, loop, steps);
+            // What a member said before this term says little about it now.
             heard.clear();
             stored.clear();
             commits = new StallTimer(RaftNetwork.TICK_MS);
@@ -305,11 +304,11 @@ public final class Leadership {
             Proposal next = proposals.removeFirst();
             if (!current.propose(next.payload())) {
                 next.onRefused().run();
- }
- }
- if (late != null) {
- late.settle();
- }
+            }
+        }
+        if (late != null) {
+            late.settle();
+        }
     }
 
     void end() {

@@ -367,7 +367,7 @@ public final class RaftMember {
                 // The followers commit without this disk, so nothing else bounds what waits for it.
                 raft.stepDown();
             } else if (heartbeat) {
- leadership.heartbeat();
+                leadership.heartbeat();
             }
         });
     }

@@ -70,7 +70,10 @@ final class DutyKeeper {
     }
 
     void opened(RaftMember member) {
-        member.leadership().setComputes(node -> duties().getOrDefault(node, Duty.COMPUTING) == Duty.COMPUTING);
+        member.leadership().setComputes(node -> {
+            ReplicaReport report = services.peers().replica(node, shard);
+            return report == null || report.duty() == Duty.COMPUTING;
+        });
     }
 
     void loaded(Replica.Factory factory) {
@@ -143,7 +146,7 @@ final class DutyKeeper {
             return;
         }
         List<Integer> voters = member.status().voterNodes();
-        Map<Integer, ReplicaReport> reports = reports();
+        Map<Integer, ReplicaReport> reports = services.peers().replicas(shard);
         takeTurn(member, voters, reports);
         if (duty == Duty.COMPUTING && replay.stalledMs() == RELIEF_MS) {
             Compute.askAllThatStore(services.shards(), shard);
@@ -324,24 +327,6 @@ final class DutyKeeper {
     private static Stream<Integer> inTurnAfter(int first, List<Integer> voters) {
         return Stream.concat(
                 voters.stream().filter(node -> node > first), voters.stream().filter(node -> node < first));
-    }
-
-    private Map<Integer, Duty> duties() {
-        Map<Integer, Duty> duties = new HashMap<>();
-        reports().forEach((node, report) -> duties.put(node, report.duty()));
-        return duties;
-    }
-
-    private Map<Integer, ReplicaReport> reports() {
-        Map<Integer, ReplicaReport> reports = new HashMap<>();
-        for (Peers.NodeView node : services.peers().nodes()) {
-            for (ReplicaReport report : node.replicas()) {
-                if (report.shard().equals(shard)) {
-                    reports.put(node.member().id(), report);
-                }
-            }
-        }
-        return reports;
     }
 
     private boolean isAvoided(int node) {

@@ -105,10 +105,10 @@ public final class LocalMachine implements Machine, AutoCloseable {
         @Override
         public void execute(Runnable task) {
             try {
- thread.execute(task);
- } catch (RejectedExecutionException e) {
- throwUnlessClosed(e);
- }
+                thread.execute(task);
+            } catch (RejectedExecutionException e) {
+                throwUnlessClosed(e);
+            }
         }
 
         @Override

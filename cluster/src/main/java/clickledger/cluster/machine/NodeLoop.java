@@ -1,11 +1,10 @@
 package clickledger.cluster.machine;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import clickledger.core.replica.Done;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The one thread on which a node's Raft members, logs and disk identity run, so that they need no locks. Nothing on it may

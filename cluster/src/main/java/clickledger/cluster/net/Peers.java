@@ -14,6 +14,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,7 @@ public final class Peers {
     private final AvoidedNodes avoided = new AvoidedNodes();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
+    private final Map<Integer, Hosted> hosted = new ConcurrentHashMap<>();
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
@@ -72,6 +74,16 @@ public final class Peers {
             Member member, State state, List<ReplicaReport> replicas, AvoidedNodes.@Nullable Why avoided) {
         public NodeView(Member member, State state, List<ReplicaReport> replicas) {
             this(member, state, replicas, null);
+        }
+    }
+
+    /** What a heartbeat says, in the form in which each replica asks for it many times a second. */
+    private record Hosted(Map<ShardId, ReplicaReport> byShard, boolean ready) {
+        Hosted(Heartbeat heartbeat) {
+            this(
+                    new HashMap<>(),
+                    heartbeat.started() && heartbeat.replicas().stream().allMatch(ReplicaReport::serving));
+            heartbeat.replicas().forEach(replica -> byShard.put(replica.shard(), replica));
         }
     }
 
@@ -143,6 +155,24 @@ public final class Peers {
 
     public List<NodeView> nodes() {
         return directory.members().stream().map(this::view).toList();
+    }
+
+    /** What that node last said of its replica. Null if it has none, or is down. */
+    public @Nullable ReplicaReport replica(int node, ShardId shard) {
+        Hosted replicas = hosted.get(node);
+        return replicas == null || !isUp(node) ? null : replicas.byShard().get(shard);
+    }
+
+    /** Each {@link #replica} of the shard, by node. */
+    public Map<Integer, ReplicaReport> replicas(ShardId shard) {
+        Map<Integer, ReplicaReport> reports = new LinkedHashMap<>();
+        for (Member member : directory.members()) {
+            ReplicaReport report = replica(member.id(), shard);
+            if (report != null) {
+                reports.put(member.id(), report);
+            }
+        }
+        return reports;
     }
 
     public boolean isUp(int node) {
@@ -229,7 +259,7 @@ public final class Peers {
         if (heartbeat == null || !isUp(member.id())) {
             return new NodeView(member, State.DOWN, List.of());
         }
-        boolean ready = heartbeat.started() && heartbeat.replicas().stream().allMatch(ReplicaReport::serving);
+        boolean ready = Objects.requireNonNull(hosted.get(member.id())).ready();
         return new NodeView(
                 member,
                 ready ? State.READY : State.CATCHING_UP,
@@ -304,6 +334,7 @@ public final class Peers {
                 return known;
             }
             claimsChanged[0] = known == null || !claims(known).equals(claims(heartbeat));
+            hosted.put(node, new Hosted(heartbeat));
             return heartbeat;
         });
         if (claimsChanged[0]) {

@@ -105,18 +105,16 @@ public final class Router implements Shards {
     }
 
     private List<Integer> nodesWhere(ShardId shard, Predicate<ReplicaReport> wanted) {
-        return peers.nodes().stream()
-                .filter(node -> node.replicas().stream()
-                        .anyMatch(replica -> replica.shard().equals(shard) && wanted.test(replica)))
-                .map(node -> node.member().id())
+        return peers.replicas(shard).entrySet().stream()
+                .filter(replica -> wanted.test(replica.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
     @Override
     public List<Integer> votingNodes(ShardId shard) {
-        return peers.nodes().stream()
-                .flatMap(node -> node.replicas().stream())
-                .filter(replica -> replica.shard().equals(shard) && replica.leading())
+        return peers.replicas(shard).values().stream()
+                .filter(ReplicaReport::leading)
                 .max(Comparator.comparingLong(ReplicaReport::term))
                 .map(ReplicaReport::voters)
                 .orElse(List.of());

@@ -1,5 +1,7 @@
 package clickledger.cluster.group;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.raft.MemberId;
@@ -10,15 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Node 1 leads, node 2 computes and node 3 only stores. Messages take no time. */
 class LateFollowersTest {
     private static final List<MemberId> VOTERS = List.of(new MemberId(1, 1), new MemberId(2, 2), new MemberId(3, 3));
     private static final long HEARTBEAT_MS = RaftNetwork.HEARTBEAT_TICKS * RaftNetwork.TICK_MS;
     private static final long GAP_MS = 5;
- private static final long SYNC_MS = 1;
- private static final long PATIENCE_MS = SYNC_MS + LateFollowers.SLACK_MS;
+    private static final long SYNC_MS = 1;
+    private static final long PATIENCE_MS = SYNC_MS + LateFollowers.SLACK_MS;
 
     private final ManualNodeLoop loop = new ManualNodeLoop();
     private final List<TestMember> group = new ArrayList<>();
@@ -88,7 +88,7 @@ class LateFollowersTest {
     @Test
     void theLeadPassesToALateFollowerWithoutWaitingForAHeartbeat() {
         leader.raft.leadership().transfer(VOTERS.getLast());
- loop.runFor(6 * SYNC_MS);
+        loop.runFor(6 * SYNC_MS);
 
         assertThat(storing.raft.status().leading()).isTrue();
     }
