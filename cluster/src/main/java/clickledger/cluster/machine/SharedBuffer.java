@@ -18,11 +18,20 @@ public final class SharedBuffer {
     private static final int MAX_READS_A_TURN = 16;
 
     /** The collector frees it. */
-    private final ByteBuf shared = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BYTES));
+    private final ByteBuf shared;
+
+    public SharedBuffer(int bytes) {
+        shared = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(bytes));
+    }
+
+    /** The most that {@link #take} gives cheaply now. */
+    public int cheapBytes() {
+        return shared.refCnt() == 1 ? shared.capacity() : BYTES;
+    }
 
     /** An empty buffer of at least this size, which must be released. */
     public ByteBuf take(ByteBufAllocator otherwise, int bytes) {
-        return shared.refCnt() == 1 && bytes <= BYTES ? shared.retain().clear() : otherwise.ioBuffer(bytes);
+        return shared.refCnt() == 1 && bytes <= shared.capacity() ? shared.retain().clear() : otherwise.ioBuffer(bytes);
     }
 
     /** Has the channel read into it. Its handlers must copy what they keep, which TLS does not. */

@@ -49,6 +49,9 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
     /** Bounds the wait of a task whose thread meant to run it, and then hung. */
     private static final long LONGEST_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A large entry or a file's chunk leaves in one write, and so wakes its reader once. */
+    private static final int WRITE_BYTES = 512 << 10;
+
     /** Of the loop's own thread. */
     private enum State {
         AWAKE,
@@ -77,8 +80,8 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
 
     // Guarded by the turn.
     private final Queue<Runnable> atEndOfTurn = new ArrayDeque<>();
-    private final SharedBuffer readBuffer = new SharedBuffer();
-    private final SharedBuffer writeBuffer = new SharedBuffer();
+    private final SharedBuffer readBuffer = new SharedBuffer(SharedBuffer.BYTES);
+    private final SharedBuffer writeBuffer = new SharedBuffer(WRITE_BYTES);
     private boolean ownThreadSelects;
 
     /** Only {@link #group} starts it. */

@@ -1,4 +1,5 @@
 package clickledger.cluster.net;
+import java.util.concurrent.TimeUnit;
 
 import clickledger.cluster.machine.SharedBuffer;
 import clickledger.cluster.machine.SocketLoop;
@@ -18,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  * many shards they are for. It runs on the connection's loop.
  */
 final class FrameWriter {
+    private static final long SOON_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Channel channel;
     private final Executor endOfTurn;
     private final SharedBuffer buffers;
     private final LongConsumer onGone;
-    private final Runnable flush = this::flush;
+    private final Runnable endTurn = this::endTurn;
     private List<Frame> frames = new ArrayList<>();
     private @Nullable ByteBuf filling;
     private long bytesLeft;
+    private boolean flushesThisTurn;
+    private boolean flushesSoon;
+    private long flushedNs;
 
     /** @param onGone hears the size of the frames that the socket has taken, or never will */
     FrameWriter(Channel channel, Executor endOfTurn, SharedBuffer buffers, LongConsumer onGone) {
@@ -33,6 +39,7 @@ final class FrameWriter {
         this.endOfTurn = endOfTurn;
         this.buffers = buffers;
         this.onGone = onGone;
+        flushedNs = nowNs() - SOON_NS;
     }
 
     static FrameWriter of(Channel channel, LongConsumer onGone) {
@@ -42,12 +49,44 @@ final class FrameWriter {
 
     void write(Frame frame) {
         frames.add(frame);
-        if (frames.size() == 1) {
-            endOfTurn.execute(flush);
+        if (!flushesThisTurn) {
+            flushesThisTurn = true;
+            endOfTurn.execute(endTurn);
         }
     }
 
+    /** On a busy connection it waits up to 50 ms to share a write, which costs both ends as much as ten clicks do. */
+    void writeSoon(Frame frame) {
+        if (nowNs() - flushedNs >= SOON_NS) {
+            write(frame);
+            return;
+        }
+        frames.add(frame);
+        if (!flushesSoon) {
+            flushesSoon = true;
+            var _ = channel.eventLoop().schedule(this::endWait, SOON_NS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void endTurn() {
+        flushesThisTurn = false;
+        flush();
+    }
+
+    private void endWait() {
+        flushesSoon = false;
+        flush();
+    }
+
+    private long nowNs() {
+        return channel.eventLoop().ticker().nanoTime();
+    }
+
     private void flush() {
+        if (frames.isEmpty()) {
+            return;
+        }
+        flushedNs = nowNs();
         List<Frame> taken = frames;
         frames = new ArrayList<>();
         long frameBytes = 0;
@@ -97,7 +136,7 @@ final class FrameWriter {
             sendFilled().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         }
         if (filling == null) {
-            filling = buffers.take(channel.alloc(), (int) Math.min(bytesLeft, SharedBuffer.BYTES));
+            filling = buffers.take(channel.alloc(), (int) Math.min(bytesLeft, buffers.cheapBytes()));
         }
         return filling;
     }

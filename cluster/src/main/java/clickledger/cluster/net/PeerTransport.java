@@ -231,7 +231,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
             }
             long callId = frame.callId();
             if (callId == SilenceWatch.PROBE) {
-                answers.write(probeAnswer);
+                answers.writeSoon(probeAnswer);
                 return;
             }
             CompletableFuture<?> handled = handle(from, frame);

@@ -1,4 +1,5 @@
 package clickledger.cluster.net;
+import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -154,8 +155,32 @@ class FramesTest {
         assertThat(received).hasSize(64);
     }
 
+    @Test
+    void aFrameThatCanWaitLeavesWithTheNextOrElseAlone() {
+        EmbeddedChannel sender = caller();
+        sender.freezeTime();
+        FrameWriter writer = writer(sender);
+        Inner message = new Inner(List.of(), new long[0]);
+        writer.writeSoon(Frame.of(1, message));
+        endOfTurn.remove().run();
+        assertThat(sender.outboundMessages()).as("on a quiet connection").hasSize(1);
+
+        writer.writeSoon(Frame.of(2, message));
+        assertThat(endOfTurn).isEmpty();
+        writer.write(Frame.of(3, message));
+        endOfTurn.remove().run();
+        writer.writeSoon(Frame.of(4, message));
+        assertThat(sender.outboundMessages()).hasSize(2);
+        sender.advanceTimeBy(1, TimeUnit.SECONDS);
+        sender.runScheduledPendingTasks();
+
+        assertThat(sender.outboundMessages()).hasSize(3);
+        sender.outboundMessages().forEach(caller()::writeInbound);
+        assertThat(received).extracting(Frame::callId).containsExactly(1L, 2L, 3L, 4L);
+    }
+
     private FrameWriter writer(EmbeddedChannel channel) {
-        return new FrameWriter(channel, endOfTurn::add, new SharedBuffer(), _ -> {});
+        return new FrameWriter(channel, endOfTurn::add, new SharedBuffer(SharedBuffer.BYTES), _ -> {});
     }
 
     private byte[] bytes(int length) {
