@@ -26,6 +26,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final Workers workers = Workers.create();
     private final OwnLoad load;
     private final EventLoopGroup peerThreads;
+    private final EventLoopGroup bulkThreads = SocketLoop.group("peer-bulk", 1, SocketLoop::new);
     private final NodeLoop loop;
     private final Guests guests;
 
@@ -89,6 +90,11 @@ public final class LocalMachine implements Machine, AutoCloseable {
         return peerThreads;
     }
 
+    /** For the lane of copies. They are about half of the bytes between nodes, and no click waits for them. */
+    public EventLoop bulkThread() {
+        return bulkThreads.next();
+    }
+
     /** For the long answers of other nodes. */
     public Executor decoders() {
         return workers.decoders();
@@ -97,6 +103,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     @Override
     public void close() {
         peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        bulkThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         workers.close();
     }
 

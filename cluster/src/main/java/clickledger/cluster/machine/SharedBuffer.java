@@ -31,7 +31,9 @@ public final class SharedBuffer {
 
     /** An empty buffer of at least this size, which must be released. */
     public ByteBuf take(ByteBufAllocator otherwise, int bytes) {
-        return shared.refCnt() == 1 && bytes <= shared.capacity() ? shared.retain().clear() : otherwise.ioBuffer(bytes);
+        return shared.refCnt() == 1 && bytes <= shared.capacity()
+                ? shared.retain().clear()
+                : otherwise.ioBuffer(bytes);
     }
 
     /** Has the channel read into it. Its handlers must copy what they keep, which TLS does not. */

@@ -1,5 +1,4 @@
 package clickledger.cluster.net;
-import java.util.concurrent.TimeUnit;
 
 import clickledger.cluster.machine.SharedBuffer;
 import clickledger.cluster.machine.SocketLoop;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

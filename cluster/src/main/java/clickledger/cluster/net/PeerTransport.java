@@ -23,7 +23,10 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +49,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final @Nullable Tls tls;
     private final NodeLoop loop;
     private final EventLoopGroup threads;
+    private final EventLoop bulkThread;
     private final Executor decoders;
     private final ChannelGroup channels;
     private final Deadlines deadlines;
@@ -67,6 +71,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         this.tls = tls;
         loop = machine.loop();
         threads = machine.peerThreads();
+        bulkThread = machine.bulkThread();
         decoders = machine.decoders();
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
@@ -172,13 +177,13 @@ public final class PeerTransport implements Transport, AutoCloseable {
         Member member = directory
                 .find(node)
                 .orElseThrow(() -> new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is not a member"));
-        return links.computeIfAbsent(
-                new Route(member, directory.generation(node), request.lane()), _ -> newLink(member));
+        return links.computeIfAbsent(new Route(member, directory.generation(node), request.lane()), this::newLink);
     }
 
-    private Link newLink(Member member) {
+    private Link newLink(Route route) {
+        Member member = route.member();
         return new Link(
-                threads.next(),
+                route.lane() == Request.Lane.BULK ? bulkThread : threads.next(),
                 directory.hello(clusterId, member.id()),
                 () -> lookUp(member),
                 tls == null ? null : tls.client(),
@@ -214,11 +219,20 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
 
     private final class Requests {
-        private final EventLoop thread;
-        private final FrameWriter answers;
+        private final Channel channel;
+
+        // They change only before the first request is handled.
+        private EventLoop thread;
+        private FrameWriter answers;
+
         private @Nullable Hello caller;
+        private boolean isPlaced;
+
+        /** What has come while the connection moves to another loop. */
+        private @Nullable List<Frame> held;
 
         Requests(Channel channel) {
+            this.channel = channel;
             thread = channel.eventLoop();
             answers = FrameWriter.of(channel, _ -> {});
         }
@@ -227,8 +241,48 @@ public final class PeerTransport implements Transport, AutoCloseable {
             Hello from = caller;
             if (from == null) {
                 caller = greet(frame.message());
-                return;
+            } else if (held != null) {
+                held.add(frame);
+            } else if (!isPlaced && isBulk(frame)) {
+                held = new ArrayList<>(List.of(frame));
+                thread.execute(this::moveToBulkThread);
+            } else {
+                isPlaced = true;
+                answer(from, frame);
             }
+        }
+
+        /** A connection carries one lane, so its first request tells which. */
+        private static boolean isBulk(Frame first) {
+            try {
+                return first.message() instanceof Request<?> request && request.lane() == Request.Lane.BULK;
+            } catch (RuntimeException _) {
+                // Handling it meets the same failure, and tells the caller.
+                return false;
+            }
+        }
+
+        private void moveToBulkThread() {
+            channel.deregister()
+                    .addListener(_ -> bulkThread.register(channel).addListener(moved -> {
+                        if (moved.isSuccess()) {
+                            arrived();
+                        } else {
+                            drop(channel, moved.cause());
+                        }
+                    }));
+        }
+
+        private void arrived() {
+            List<Frame> frames = Objects.requireNonNull(held);
+            held = null;
+            isPlaced = true;
+            thread = bulkThread;
+            answers = FrameWriter.of(channel, _ -> {});
+            frames.forEach(this::receive);
+        }
+
+        private void answer(Hello from, Frame frame) {
             long callId = frame.callId();
             if (callId == SilenceWatch.PROBE) {
                 answers.writeSoon(probeAnswer);

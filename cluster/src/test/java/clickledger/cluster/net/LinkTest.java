@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -56,6 +57,14 @@ class LinkTest {
 
     @Format("test.link-test.echo")
     record Echo(String text, long afterMs) implements Request<Echo> {}
+
+    @Format("test.link-test.load")
+    record Load(int number, byte[] bytes) implements Request<Done> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
 
     @BeforeEach
     void start() throws IOException {
@@ -130,6 +139,29 @@ class LinkTest {
                 .succeedsWithin(PATIENCE);
         assertThat(link.call(new Echo("", 3500), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
         assertThat(accepted).hasSize(1);
+    }
+
+    @Test
+    void bulkRequestsLeaveTheOtherLanesLoopsAndKeepTheirOrder() {
+        List<Integer> onBulkThread = new CopyOnWriteArrayList<>();
+        callee.serve(Load.class, (_, load) -> {
+            if (machine.bulkThread().inEventLoop()) {
+                onBulkThread.add(load.number());
+            }
+            return CompletableFuture.completedFuture(Done.DONE);
+        });
+        List<Integer> numbers = IntStream.range(0, 200).boxed().toList();
+        for (int connection = 0; connection < 10; connection++) {
+            onBulkThread.clear();
+            Link link = link(Runnable::run);
+
+            CompletableFuture<?>[] calls = numbers.stream()
+                    .map(number -> link.call(new Load(number, new byte[20 * number]), PATIENCE.toMillis()))
+                    .toArray(CompletableFuture<?>[]::new);
+
+            assertThat(CompletableFuture.allOf(calls)).succeedsWithin(PATIENCE);
+            assertThat(onBulkThread).isEqualTo(numbers);
+        }
     }
 
     @Test
