@@ -57,14 +57,14 @@ final class Generation {
         return offset == ABSENT ? null : itemAt(offset).value();
     }
 
-    synchronized void put(Item item, long stampMs) {
+    synchronized void put(long hash, byte[] packedId, long waitingSinceMs, byte[] value, long stampMs) {
         if (offsets.isEmpty()) {
             oldestMs = stampMs;
         }
         newestMs = stampMs;
-        int replaced = offsets.put(keyOf(item.hash(), item.packedId()), packed.size());
-        item.write(packed);
-        bytes += item.value().length
+        int replaced = offsets.put(keyOf(hash, packedId), packed.size());
+        Item.write(packedId, waitingSinceMs, value, packed);
+        bytes += value.length
                 + (replaced == ABSENT ? ITEM_OVERHEAD_BYTES : -itemAt(replaced).value().length);
         if (packed.size() > 2 * bytes) {
             dropReplaced();
@@ -117,7 +117,8 @@ final class Generation {
     private void dropReplaced() {
         ByteWriter kept = new ByteWriter(packed.size());
         for (Long2IntMap.Entry entry : offsets.long2IntEntrySet()) {
-            itemAt(entry.setValue(kept.size())).write(kept);
+            Item item = itemAt(entry.setValue(kept.size()));
+            kept.write(item.bytes(), item.start(), item.sizeBytes());
         }
         packed = kept;
     }

@@ -1,4 +1,5 @@
 package clickledger.storage.verdicts;
+import java.util.Objects;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
@@ -7,13 +8,16 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.Arrays;
 import java.util.Comparator;
 
-/** One id's value. It is stored as the packed id, the waiting stamp, the value's length and the value. */
-record Item(long hash, byte[] packedId, long waitingSinceMs, byte[] value) {
+/**
+ * One id's value, where it lies in its stored form: the packed id, the waiting stamp, the value's length and the value. So a merge
+ * copies it once.
+ */
+record Item(long hash, long waitingSinceMs, byte[] bytes, int start, int valueStart, int end) {
     /** The order of a run. */
     static final Comparator<Item> ORDER =
-            (a, b) -> a.hash == b.hash ? Arrays.compare(a.packedId, b.packedId) : Long.compareUnsigned(a.hash, b.hash);
+            (a, b) -> a.hash == b.hash ? a.compareIds(b.bytes, b.start) : Long.compareUnsigned(a.hash, b.hash);
 
-    void write(ByteWriter out) {
+    static void write(byte[] packedId, long waitingSinceMs, byte[] value, ByteWriter out) {
         out.write(packedId, 0, packedId.length);
         out.writeSigned(waitingSinceMs);
         out.writeUnsigned(value.length);
@@ -21,9 +25,28 @@ record Item(long hash, byte[] packedId, long waitingSinceMs, byte[] value) {
     }
 
     static Item read(ByteReader in, Hasher64 hasher) {
-        byte[] packedId = in.readBytes(ClickIds.packedLength(in.array(), in.position()));
+        int start = in.position();
+        int idLength = ClickIds.packedLength(in.array(), start);
+        in.seek(start + idLength);
         long waitingSinceMs = in.readSigned();
-        return new Item(
-                hasher.hashBytesToLong(packedId), packedId, waitingSinceMs, in.readBytes((int) in.readUnsigned()));
+        int length = (int) in.readUnsigned();
+        int valueStart = in.position();
+        Objects.checkFromIndexSize(0, length, in.remaining());
+        in.seek(valueStart + length);
+        long hash = hasher.hashBytesToLong(in.array(), start, idLength);
+        return new Item(hash, waitingSinceMs, in.array(), start, valueStart, in.position());
+    }
+
+    int sizeBytes() {
+        return end - start;
+    }
+
+    byte[] value() {
+        return Arrays.copyOfRange(bytes, valueStart, end);
+    }
+
+    private int compareIds(byte[] other, int at) {
+        return Arrays.compare(
+                bytes, start, start + ClickIds.packedLength(bytes, start), other, at, at + ClickIds.packedLength(other, at));
     }
 }

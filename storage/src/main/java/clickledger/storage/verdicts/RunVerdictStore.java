@@ -146,7 +146,7 @@ public final class RunVerdictStore implements VerdictStore {
     public void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs) {
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
-        generations.getLast().put(new Item(hash, packedId, waitingSinceMs, value), stampMs);
+        generations.getLast().put(hash, packedId, waitingSinceMs, value, stampMs);
         // An older wait may not have been loaded at a restart, and removing it could then take another id's
         // fingerprint.
         if (waitedSinceMs != NOT_WAITING && stampMs - waitedSinceMs <= ClickRules.VOID_WAIT_MS) {

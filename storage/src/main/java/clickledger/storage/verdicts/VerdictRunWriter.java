@@ -36,7 +36,6 @@ final class VerdictRunWriter {
         ByteBuffer directory = ByteBuffer.allocate(Buckets.directoryBytes(buckets));
         ByteWriter heldWaiting = new ByteWriter(0);
         int waiting = 0;
-        ByteWriter row = new ByteWriter(256);
         long count = 0;
         int started = 0;
         try (CheckedFile.Writer out = new CheckedFile.Writer(files, name)) {
@@ -48,9 +47,7 @@ final class VerdictRunWriter {
                     directory.putLong(started * Buckets.SLOT_BYTES, out.position());
                 }
                 Buckets.add(directory, bucket * Buckets.SLOT_BYTES, item.hash());
-                row.truncate(0);
-                item.write(row);
-                out.write(row.array(), 0, row.size());
+                out.write(item.bytes(), item.start(), item.sizeBytes());
                 if (isWaiting(item, span) && ++waiting <= MAX_HELD_WAITING) {
                     heldWaiting.write(waitOf(item), 0, WAITING_BYTES);
                 }

@@ -14,7 +14,7 @@ class ItemTest {
     @Test
     void aValueThatReachesPastItsBucketIsRefusedAndNotPadded() {
         ByteWriter out = new ByteWriter(64);
-        new Item(0, ClickIds.pack("c"), 0, new byte[] {1, 2, 3}).write(out);
+        Item.write(ClickIds.pack("c"), 0, new byte[] {1, 2, 3}, out);
         byte[] bytes = out.toArray();
 
         assertThat(Item.read(new ByteReader(bytes), Hashing.komihash5_0()).value())

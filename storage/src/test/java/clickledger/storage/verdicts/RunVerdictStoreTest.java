@@ -42,7 +42,7 @@ class RunVerdictStoreTest {
     void aRunThatNoOtherReplicaVouchesForMustComeOutTheSameTwice(String name, long lastGeneration) {
         byte[] value = {0};
         Iterable<Item> onceWrong =
-                () -> List.of(new Item(1, ClickIds.pack("a"), VerdictStore.NOT_WAITING, new byte[] {value[0]++}))
+                () -> List.of(Items.of(1, ClickIds.pack("a"), VerdictStore.NOT_WAITING, new byte[] {value[0]++}))
                         .iterator();
 
         assertThatThrownBy(() -> VerdictRunWriter.write(
@@ -139,7 +139,7 @@ class RunVerdictStoreTest {
         Generation generation = new Generation(0, Hashing.komihash5_0(KEY));
         for (int size = 1; size <= 1000; size++) {
             for (int id = 0; id < 3; id++) {
-                generation.put(new Item(7 + id / 2, ClickIds.pack("c" + id), NOT_WAITING, new byte[size + id]), nowMs);
+                generation.put(7 + id / 2, ClickIds.pack("c" + id), NOT_WAITING, new byte[size + id], nowMs);
             }
         }
 
@@ -171,7 +171,7 @@ class RunVerdictStoreTest {
         Hasher64 hasher = Hashing.komihash5_0(KEY);
         List<Item> items = IntStream.range(0, 1000)
                 .mapToObj(i -> ClickIds.pack("c" + i))
-                .map(id -> new Item(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
+                .map(id -> Items.of(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
                 .sorted(Item.ORDER)
                 .toList();
         RunInfo info = VerdictRunWriter.write(
@@ -179,7 +179,7 @@ class RunVerdictStoreTest {
         VerdictRun run = new VerdictRun(files, info, 0);
         assertThat(items)
                 .allSatisfy(item ->
-                        assertThat(run.get(item.hash(), item.packedId())).isEqualTo(item.value()));
+                        assertThat(run.get(item.hash(), item.value())).isEqualTo(item.value()));
         assertThat(run.get(items.getFirst().hash(), ClickIds.pack("same hash"))).isNull();
     }
 

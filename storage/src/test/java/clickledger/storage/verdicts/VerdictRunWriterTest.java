@@ -24,7 +24,7 @@ class VerdictRunWriterTest {
         ByteBuffer expected = ByteBuffer.allocate(waiting * WAITING_BYTES);
         for (int i = 0; i <= 2 * waiting; i++) {
             boolean waits = i % 2 == 1;
-            items.add(new Item(i, ClickIds.pack("id" + i), waits ? NOW_MS - i : NOT_WAITING, new byte[1]));
+            items.add(Items.of(i, ClickIds.pack("id" + i), waits ? NOW_MS - i : NOT_WAITING, new byte[1]));
             if (waits) {
                 expected.putInt(i).putLong(NOW_MS - i);
             }
