@@ -9,6 +9,7 @@ import clickledger.client.http.NotSentException;
 import clickledger.client.http.Race;
 import clickledger.client.http.Response;
 import clickledger.client.http.Way;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -190,6 +191,10 @@ final class Delivery extends Retried<BatchResult> {
 
     private void read(Response response) {
         int status = response.status();
+        if (status == 200 && Arrays.equals(response.body(), allAccepted(sent.length))) {
+            setAll(sent, Outcome.ACCEPTED);
+            return;
+        }
         boolean mayPass = ApiException.isTemporary(status);
         JsonNode answer = ClientJson.readOrMissing(response.body());
         JsonNode results = answer.path("results");
@@ -229,6 +234,12 @@ final class Delivery extends Retried<BatchResult> {
         } else {
             throw status / 100 == 2 ? ApiException.notFromANode(response, "results") : ApiException.of(response);
         }
+    }
+
+    /** How nodes write the usual answer to a small batch, which then needs no parser. */
+    private static byte[] allAccepted(int items) {
+        return ("{\"accepted\":" + items + ",\"duplicate\":0,\"rejected\":0,\"retry\":0,\"results\":[]}")
+                .getBytes(StandardCharsets.ISO_8859_1);
     }
 
     private static boolean saysNotStored(JsonNode itemOrProblem) {

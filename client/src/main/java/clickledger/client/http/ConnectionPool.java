@@ -37,6 +37,7 @@ final class ConnectionPool {
     private final EventLoop loop;
     private final Connector connector;
     private final Size size;
+    private final RequestEncoder encoder;
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
@@ -57,6 +58,7 @@ final class ConnectionPool {
         this.loop = loop;
         this.connector = connector;
         this.size = size;
+        encoder = new RequestEncoder(connector, url);
     }
 
     /** Completes {@code answer} with the response or an {@link IOException}. Callable from any thread. */
@@ -136,7 +138,12 @@ final class ConnectionPool {
         private @Nullable Channel channel;
         private @Nullable InetAddress address;
         private @Nullable Exchange exchange;
+
+        /** It outlasts its request, and may serve later ones: among thousands of timers, each change costs a microsecond. */
         private @Nullable Future<?> timer;
+
+        private long timerNs;
+        private long dueNs;
         private long ownHeardNs = System.nanoTime();
 
         void open(Exchange first) {
@@ -168,10 +175,33 @@ final class ConnectionPool {
 
         void carry(Exchange next) {
             exchange = next;
-            timer = loop.schedule(
-                    () -> timeOut(next.request), next.request.timeout().toMillis(), MILLISECONDS);
+            timeOutAt(System.nanoTime() + next.request.timeout().toNanos());
             if (channel != null) {
                 write(channel, next);
+            }
+        }
+
+        private void timeOutAt(long atNs) {
+            dueNs = atNs;
+            if (timer == null || atNs - timerNs < 0) {
+                stopTimer();
+                timerNs = atNs;
+                timer = loop.schedule(this::timerEnded, atNs - System.nanoTime(), NANOSECONDS);
+            }
+        }
+
+        private void timerEnded() {
+            timer = null;
+            if (exchange != null && System.nanoTime() - dueNs < 0) {
+                timeOutAt(dueNs);
+            } else if (exchange != null) {
+                timeOut(exchange.request);
+            }
+        }
+
+        private void stopTimer() {
+            if (timer != null) {
+                timer.cancel(false);
             }
         }
 
@@ -180,7 +210,7 @@ final class ConnectionPool {
             long timeoutMs = request.timeout().toMillis();
             long leftMs = timeoutMs - NANOSECONDS.toMillis(System.nanoTime() - ownHeardNs);
             if (request.isRead() && leftMs > 0) {
-                timer = loop.schedule(() -> timeOut(request), leftMs, MILLISECONDS);
+                timeOutAt(System.nanoTime() + MILLISECONDS.toNanos(leftMs));
                 return;
             }
             // A firewall that has forgotten this one has forgotten them too, and each would cost a timeout.
@@ -197,13 +227,15 @@ final class ConnectionPool {
 
         private void write(Channel to, Exchange next) {
             try {
-                to.writeAndFlush(connector.encode(url, next.request)).addListener(written -> {
+                to.writeAndFlush(encoder.encode(next.request, to.alloc())).addListener(written -> {
                     if (!written.isSuccess()) {
                         broke(written.cause());
                     }
                 });
             } catch (IllegalArgumentException malformed) {
                 fail(new UnreachableException(url, malformed));
+            } catch (OutOfMemoryError noBuffer) {
+                broke(noBuffer);
             }
         }
 
@@ -274,15 +306,13 @@ final class ConnectionPool {
 
         void close() {
             connections.remove(this);
+            stopTimer();
             if (channel != null) {
                 var unused = channel.close();
             }
         }
 
         private @Nullable Exchange release() {
-            if (timer != null) {
-                timer.cancel(false);
-            }
             Exchange released = exchange;
             exchange = null;
             return released;

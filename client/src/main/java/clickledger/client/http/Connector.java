@@ -1,7 +1,6 @@
 package clickledger.client.http;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -10,15 +9,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.util.List;
@@ -46,7 +46,8 @@ public final class Connector {
                     context.fireChannelRead(bytes);
                 }
             });
-            channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), handler);
+            channel.pipeline()
+                    .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), handler);
         }
     }
 
@@ -133,15 +134,11 @@ public final class Connector {
         return secured;
     }
 
-    FullHttpRequest encode(BaseUrl url, ApiRequest request) {
-        FullHttpRequest message = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(request.method()),
-                url.path() + request.path(),
-                Unpooled.wrappedBuffer(request.body()));
-        message.headers()
-                .set(HttpHeaderNames.HOST, url.authority())
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    /** The request's head, up to where its body's length is to follow. Netty refuses what no head may hold. */
+    byte[] encodeHead(BaseUrl url, ApiRequest request) {
+        HttpRequest message = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.valueOf(request.method()), url.path() + request.path());
+        message.headers().set(HttpHeaderNames.HOST, url.authority());
         if (request.body().length > 0) {
             message.headers().set(HttpHeaderNames.CONTENT_TYPE, request.contentType());
         }
@@ -154,7 +151,9 @@ public final class Connector {
         if (authorization != null) {
             message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
         }
-        return message;
+        StringBuilder head = new StringBuilder(message.method() + " " + message.uri() + " HTTP/1.1\r\n");
+        message.headers().forEach(header -> head.append(header.getKey() + ": " + header.getValue() + "\r\n"));
+        return head.append("content-length: ").toString().getBytes(StandardCharsets.UTF_8);
     }
 
     /** Reading the JVM's authorities is slow, so plain HTTP goes without. */

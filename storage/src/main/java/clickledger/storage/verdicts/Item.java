@@ -1,5 +1,4 @@
 package clickledger.storage.verdicts;
-import java.util.Objects;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
@@ -7,6 +6,7 @@ import clickledger.core.model.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
 
 /**
  * One id's value, where it lies in its stored form: the packed id, the waiting stamp, the value's length and the value. So a merge
@@ -47,6 +47,11 @@ record Item(long hash, long waitingSinceMs, byte[] bytes, int start, int valueSt
 
     private int compareIds(byte[] other, int at) {
         return Arrays.compare(
-                bytes, start, start + ClickIds.packedLength(bytes, start), other, at, at + ClickIds.packedLength(other, at));
+                bytes,
+                start,
+                start + ClickIds.packedLength(bytes, start),
+                other,
+                at,
+                at + ClickIds.packedLength(other, at));
     }
 }

@@ -178,8 +178,8 @@ class RunVerdictStoreTest {
                 files, "histories-0-0.run", new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
         VerdictRun run = new VerdictRun(files, info, 0);
         assertThat(items)
-                .allSatisfy(item ->
-                        assertThat(run.get(item.hash(), item.value())).isEqualTo(item.value()));
+                .allSatisfy(
+                        item -> assertThat(run.get(item.hash(), item.value())).isEqualTo(item.value()));
         assertThat(run.get(items.getFirst().hash(), ClickIds.pack("same hash"))).isNull();
     }
 
