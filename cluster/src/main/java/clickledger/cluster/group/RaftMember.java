@@ -469,6 +469,9 @@ public final class RaftMember {
 
     /** An entry stays in memory until the replica and the followers that answer have it, so a healthy group never reads its log. */
     private void release() {
+        if (releasedIndex == log().lastIndex()) {
+            return;
+        }
         long neededAfter =
                 Math.min(stateMachine == null ? fedIndex : stateMachine.appliedIndex(), leadership.sentToAllIndex());
         releasedIndex = Math.max(releasedIndex, log().baseIndex());

@@ -131,7 +131,8 @@ final class Proposer {
 
     private void tick() {
         tickDue = true;
-        term.schedule(TICK_MS, this::tick);
+        // On a grid, so that a node's idle shards share the messages that carry their ticks.
+        term.schedule(TICK_MS - Math.floorMod(loop.elapsedMs(), TICK_MS), this::tick);
         pump();
     }
 

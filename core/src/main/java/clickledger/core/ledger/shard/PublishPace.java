@@ -35,6 +35,9 @@ final class PublishPace {
     /** Added to a pause, so that a source whose timer runs a little fast still finds the round open. */
     private static final long DRIFT_MS = 5;
 
+    /** The rounds of a node's ledger shards fall together, so a peer sends what it has for them in a few writes. */
+    private static final long GRID_MS = 500;
+
     private final ClusterSpec spec;
     private final LedgerLimits limits;
     private long lastPublishMs;
@@ -87,7 +90,7 @@ final class PublishPace {
         if ((round && !stormWaits) || isUrgent(watermarkMs, prospect)) {
             lastPublishMs = nowMs;
             lastRoundMs = nowMs;
-            roundMs = nowMs + intervalMs;
+            roundMs = Math.floorDiv(nowMs + intervalMs + GRID_MS / 2, GRID_MS) * GRID_MS;
             atLastRound = Load.NONE;
             missedMs = prospect.watermarkMs() < prospect.expectedMs() ? prospect.expectedMs() : Long.MAX_VALUE;
             return true;
