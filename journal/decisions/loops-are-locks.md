@@ -1,5 +1,7 @@
 # Loops are locks
 
+Superseded by [The cost of a light load](light-load.md) for late followers and gathered leaders.
+
 ## The problem
 
 A confirmation passed about ten threads, and a round of three shards woke about 75. On our virtual machines a wake-up costs some 30 µs in the kernel, and the woken
