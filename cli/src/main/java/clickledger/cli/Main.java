@@ -13,6 +13,7 @@ import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
+import clickledger.cli.billing.SourcesCommand;
 import clickledger.cli.billing.SpendCommand;
 import clickledger.cli.credits.CreditsCommand;
 import clickledger.cli.files.ImportCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             CountsCommand.class,
             InvoiceCommand.class,
+            SourcesCommand.class,
             ExplainCommand.class,
             FeedCommand.class,
             SpendCommand.class,

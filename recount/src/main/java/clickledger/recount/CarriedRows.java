@@ -33,7 +33,7 @@ public final class CarriedRows {
     }
 
     /** Empty if there are no rows. */
-    Optional<File> write(Database database) {
+    Optional<File> write(Database database, boolean withSources) {
         if (!parts.isWhole()) {
             throw new IllegalStateException(
                     "the disk has no room for the old " + kind.label() + " that the period needs");
@@ -44,8 +44,9 @@ public final class CarriedRows {
         }
         database.set("parts", Database.parquet(files));
         database.set("file", Database.literal(path));
+        database.set("columns", withSources || kind == Kind.VERDICTS ? "*" : "* EXCLUDE (source)");
         database.execute(
-                "COPY (SELECT DISTINCT * FROM ${parts} ORDER BY position) TO ${file} (FORMAT parquet, COMPRESSION zstd)");
+                "COPY (SELECT DISTINCT ${columns} FROM ${parts} ORDER BY position) TO ${file} (FORMAT parquet, COMPRESSION zstd)");
         long rows = database.number("SELECT count(*) FROM " + Database.parquet(List.of(path)));
         return Optional.of(new File(kind, path, Hashing.of(path), rows));
     }

@@ -58,6 +58,7 @@ public final class Database implements AutoCloseable {
     private static final Pattern STATEMENT = Pattern.compile("(?:--[^\n]*|'[^']*'|\"[^\"]*\"|[^;])++");
 
     private final DuckDBConnection connection;
+    private final long spillBytes;
     private final Map<String, String> values = new HashMap<>();
 
     public Database(Limits limits, Path spillFolder) {
@@ -75,7 +76,8 @@ public final class Database implements AutoCloseable {
         }
         UnpackedLibrary.delete();
         // As a connection property, this one is ignored.
-        execute("SET max_temp_directory_size = '" + limits.spillBytes() + "B'");
+        spillBytes = limits.spillBytes();
+        limitSpill(spillBytes);
         // Each file is read once or twice from start to end, and the page cache holds it anyway.
         execute("SET enable_external_file_cache = false");
         // With the default, the other threads stall while Java reads a result.
@@ -131,6 +133,20 @@ public final class Database implements AutoCloseable {
         } catch (SQLException e) {
             throw failure(e);
         }
+    }
+
+    /** Has statements that need more than the memory fail at once. */
+    void withoutSpilling(Runnable statements) {
+        limitSpill(number("SELECT coalesce(sum(size), 0)::BIGINT FROM duckdb_temporary_files()"));
+        try {
+            statements.run();
+        } finally {
+            limitSpill(spillBytes);
+        }
+    }
+
+    private void limitSpill(long bytes) {
+        execute("SET max_temp_directory_size = '" + bytes + "B'");
     }
 
     /** For a small result, which it holds whole. */

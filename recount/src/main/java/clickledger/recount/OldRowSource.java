@@ -31,7 +31,8 @@ interface OldRowSource {
             if (file == null || database.number(count) > 0) {
                 return false;
             }
-            database.set("rows", archive.carriedTable(file));
+            // Older seals carry no source.
+            database.set("rows", "(FROM " + archive.carriedTable(file) + " UNION ALL BY NAME " + kind.noRows() + ")");
             database.execute("INSERT INTO old_%s SELECT %s, %s FROM ${rows} WHERE hash_of(click_id) IN (FROM suspects)"
                     .formatted(kind.label(), String.join(", ", kind.judgedColumns()), batch));
             return database.number(count) > 0;

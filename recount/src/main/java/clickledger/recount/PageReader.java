@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.column.values.deltalengthbytearray.DeltaLengthByteArrayValuesReader;
+import org.apache.parquet.column.values.plain.BinaryPlainValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
 import org.apache.parquet.format.ColumnChunk;
@@ -30,6 +32,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +174,7 @@ public final class PageReader implements AutoCloseable {
         private boolean compressed;
         private long dictionaryOffset;
         private boolean hasEntries;
+        private final List<Binary> texts = new ArrayList<>();
         private List<PageLocation> pages = List.of();
         private int page;
         private long nextRow;
@@ -203,9 +207,33 @@ public final class PageReader implements AutoCloseable {
                 return null;
             }
             if (hasEntries) {
-                return entry(values.readInteger());
+                return isText ? text(values.readInteger()) : Long.valueOf(entry(values.readInteger()));
             }
             return isText ? values.readBytes().toStringUsingUTF8() : Long.valueOf(values.readLong());
+        }
+
+        /** A dictionary of texts is small, and is read whole. */
+        private String text(int entry) throws IOException {
+            if (texts.isEmpty()) {
+                InputStream in = new ByteArrayInputStream(
+                        read(dictionaryOffset, Math.toIntExact(pages.getFirst().getOffset() - dictionaryOffset)));
+                PageHeader header = Util.readPageHeader(in);
+                int entries = header.getDictionary_page_header().getNum_values();
+                ValuesReader plain = new BinaryPlainValuesReader();
+                plain.initFromPage(entries, content(header, in));
+                while (texts.size() < entries) {
+                    texts.add(plain.readBytes());
+                }
+            }
+            return texts.get(entry).toStringUsingUTF8();
+        }
+
+        private ByteBufferInputStream content(PageHeader header, InputStream rest) throws IOException {
+            byte[] content = rest.readAllBytes();
+            CRC32 crc = new CRC32();
+            crc.update(content);
+            require((int) crc.getValue() == header.getCrc(), "a page fails its checksum");
+            return ByteBufferInputStream.wrap(ByteBuffer.wrap(compressed ? Zstd.decompress(content) : content));
         }
 
         /** The dictionary is whole pieces behind a short header, and ends where the pages begin. */
@@ -240,6 +268,7 @@ public final class PageReader implements AutoCloseable {
                             read(chunk.getOffset_index_offset(), chunk.getOffset_index_length())))
                     .getPage_locations();
             page = 0;
+            texts.clear();
             // A wrong offset might lead to another sound page.
             long offset = chunk.getMeta_data().getData_page_offset();
             for (PageLocation location : pages) {
@@ -257,20 +286,15 @@ public final class PageReader implements AutoCloseable {
             byte[] stored = read(pages.get(page).getOffset(), pages.get(page).getCompressed_page_size());
             ByteArrayInputStream in = new ByteArrayInputStream(stored);
             PageHeader header = Util.readPageHeader(in);
-            byte[] content = in.readAllBytes();
-            CRC32 crc = new CRC32();
-            crc.update(content);
-            require((int) crc.getValue() == header.getCrc(), "a page fails its checksum");
+            ByteBufferInputStream data = content(header, in);
             int rows = header.getData_page_header().getNum_values();
             require(rows == pageEnd - nextRow, "a page has other rows than its offset index says");
             Encoding encoding = header.getData_page_header().getEncoding();
-            hasEntries = !isText && dictionaryOffset != 0 && encoding == Encoding.RLE_DICTIONARY;
+            hasEntries = dictionaryOffset != 0 && encoding == Encoding.RLE_DICTIONARY;
             require(
                     hasEntries
                             || encoding == (isText ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED),
                     "a page has a strange encoding");
-            ByteBufferInputStream data =
-                    ByteBufferInputStream.wrap(ByteBuffer.wrap(compressed ? Zstd.decompress(content) : content));
             if (schema.getRepetition_type() == FieldRepetitionType.OPTIONAL) {
                 presence = new RunLengthBitPackingHybridValuesReader(1);
                 presence.initFromPage(rows, data);

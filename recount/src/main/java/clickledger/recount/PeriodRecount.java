@@ -73,6 +73,7 @@ public final class PeriodRecount implements AutoCloseable {
     private long voidsDigest;
     private long throughMs;
     private boolean unfinished;
+    private Consumer<Database> watcher = _ -> {};
 
     /** For an archive with {@link OldRows#IN_WHOLE_FILES}. */
     public PeriodRecount(
@@ -110,6 +111,11 @@ public final class PeriodRecount implements AutoCloseable {
     /** Takes the shard's later hand-overs. It must know of each before it advances past it. */
     public void update(ShardShare shard) {
         archive.update(shard);
+    }
+
+    /** The watcher gets each part of the view {@code changes} as it is counted. */
+    void showChangesTo(Consumer<Database> next) {
+        watcher = next;
     }
 
     /**
@@ -197,7 +203,7 @@ public final class PeriodRecount implements AutoCloseable {
     }
 
     /** Writes the old rows that it has looked up, for {@link OldRows.Carried}. Call it at the end. */
-    public List<CarriedRows.File> writeCarriedRows() {
+    public List<CarriedRows.File> writeCarriedRows(boolean withSources) {
         requireSound();
         if (carried.stream().allMatch(CarriedRows::isEmpty)) {
             // Opening a database would be most of an empty day's seal.
@@ -205,7 +211,7 @@ public final class PeriodRecount implements AutoCloseable {
         }
         try (Database database = open(throughMs, throughMs, room())) {
             return carried.stream()
-                    .flatMap(rows -> rows.write(database).stream())
+                    .flatMap(rows -> rows.write(database, withSources).stream())
                     .toList();
         }
     }
@@ -412,6 +418,7 @@ public final class PeriodRecount implements AutoCloseable {
             }
             counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
         });
+        watcher.accept(database);
     }
 
     private void addDigests(Database database) {

@@ -48,10 +48,10 @@ public record SegmentFiles(
             return name().toLowerCase(Locale.ROOT);
         }
 
-        /** The columns that the rules read. */
+        /** The columns that the rules and the sums by source read. */
         public List<String> judgedColumns() {
             return List.of((this == ATTEMPTS
-                            ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros"
+                            ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros source"
                             : "position stamp_ms verdict_id click_id action event_time_ms advertiser_id rules_version")
                     .split(" "));
         }

@@ -17,7 +17,7 @@ CREATE OR REPLACE TABLE days AS
 CREATE OR REPLACE TABLE day_clicks AS
     SELECT d.click_id, id_hash AS click_id_hash, day, first_position, last_ms,
         click_position, stamp_ms AS click_stamp_ms, event_time_ms AS click_event_time_ms,
-        advertiser_id AS click_advertiser_id, ad_id AS click_ad_id, cost_micros AS click_cost_micros
+        advertiser_id AS click_advertiser_id, ad_id AS click_ad_id, cost_micros AS click_cost_micros, source AS click_source
     FROM days d JOIN attempt_history ON position = click_position
     WHERE ${in_range};
 
@@ -27,7 +27,7 @@ CREATE OR REPLACE VIEW tries AS
     FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
 
 INSERT INTO corrections
-SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros, position
+SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros, position, source
 FROM tries
 WHERE NOT is_click AND is_billed(stamp_ms, event_time_ms);
 

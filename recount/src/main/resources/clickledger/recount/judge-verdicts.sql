@@ -67,7 +67,7 @@ CREATE OR REPLACE TABLE voids AS
 -- earlier period, only what is stamped from the previous cut on is billed to this one.
 INSERT INTO corrections
 WITH stands AS (
-    SELECT c.position, c.advertiser_id, c.ad_id, c.event_time_ms, c.cost_micros,
+    SELECT c.position, c.advertiser_id, c.ad_id, c.event_time_ms, c.cost_micros, c.source,
         v.void_from_ms,
         coalesce(v.retracted_ms, 9223372036854775807) AS void_to_ms,
         if(c.event_time_ms < ${start_ms}, greatest(${from_ms}, ${previous_cut_ms}), ${from_ms}) AS before_ms,
@@ -75,12 +75,12 @@ WITH stands AS (
     FROM voids v JOIN clicks c ON c.position = v.click_position
     WHERE c.event_time_ms < ${end_ms}),
 turned AS (
-    SELECT position, advertiser_id, ad_id, event_time_ms, cost_micros,
+    SELECT position, advertiser_id, ad_id, event_time_ms, cost_micros, source,
         bool_or(void_from_ms < after_ms AND void_to_ms >= after_ms)::INTEGER
         - bool_or(void_from_ms < before_ms AND void_to_ms >= before_ms)::INTEGER AS voided
     FROM stands
     GROUP BY ALL)
-SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros, NULL FROM turned WHERE voided <> 0;
+SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros, NULL, source FROM turned WHERE voided <> 0;
 
 INSERT INTO matches
 SELECT sum(row_weight(v.position, c.event_time_ms) * (

@@ -37,7 +37,7 @@ CREATE MACRO row_weight(place, event_time_ms) AS window_weight(window_mix(place,
 -- What takes "every valid attempt is a click that stays" to the truth: duplicates, voids and reinstatements.
 CREATE TABLE corrections (
     advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT,
-    duplicate_position BIGINT);
+    duplicate_position BIGINT, source VARCHAR);
 
 -- Sums of row_weight, for the voids that take effect less those that are withdrawn from a click.
 CREATE TABLE matches (weight BIGINT);

@@ -3,6 +3,7 @@ package clickledger.recount;
 import clickledger.recount.PeriodRecount.Window;
 import clickledger.recount.Row.Attempt;
 import clickledger.recount.Row.Verdict;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -61,6 +62,7 @@ final class Model {
 
     private final Map<LocalDate, List<Long>> duplicates = new HashMap<>();
     private final Map<LocalDate, Long> voidsDigests = new HashMap<>();
+    private final Map<LocalDate, List<SourceTable.Row>> bySource = new HashMap<>();
     private long position;
     private int ties;
 
@@ -85,6 +87,11 @@ final class Model {
         Map<Window, Sums> windows = new HashMap<>(billed.getOrDefault(period, Map.of()));
         windows.values().removeIf(new Sums(0, 0, 0)::equals);
         return windows;
+    }
+
+    /** One row for each click that the period bills, credits or bills again. */
+    List<SourceTable.Row> changesBySource(LocalDate period) {
+        return bySource.getOrDefault(period, List.of());
     }
 
     List<Attempt> clicks() {
@@ -270,6 +277,15 @@ final class Model {
     }
 
     private void bill(Attempt click, long stampMs, int clicksDelta, int voidedDelta) {
+        int gross = clicksDelta + voidedDelta;
+        bySource.computeIfAbsent(billingPeriod(click, stampMs), _ -> new ArrayList<>())
+                .add(new SourceTable.Row(
+                        Objects.requireNonNullElse(click.source(), ""),
+                        period(click.eventTimeMs()),
+                        gross,
+                        BigInteger.valueOf(gross * click.costMicros()),
+                        voidedDelta,
+                        BigInteger.valueOf(voidedDelta * click.costMicros())));
         changedClicks
                 .computeIfAbsent(billingPeriod(click, stampMs), _ -> new ArrayList<>())
                 .add(click);

@@ -329,7 +329,7 @@ class PeriodRecountTest {
             database.set("now", START_MS);
             database.execute("""
                     COPY (SELECT range AS position, ${now} + range // 1000 AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
-                        1::BIGINT AS advertiser_id, %s AS event_time_ms, %s::BIGINT AS cost_micros FROM range(%d, %d))
+                        1::BIGINT AS advertiser_id, %s AS event_time_ms, %s::BIGINT AS cost_micros, NULL::VARCHAR AS source FROM range(%d, %d))
                     TO ${file}""".formatted(id, time, cost, number * rows, (number + 1) * rows));
         }
         SegmentFiles.File attempts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));

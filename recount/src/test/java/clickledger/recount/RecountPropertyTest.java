@@ -25,10 +25,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +138,59 @@ class RecountPropertyTest {
         }
     }
 
+    /** The three shards' tables have room for all rows, for all but a few, or for so few that sources are picked from a sample. */
+    @ParameterizedTest
+    @MethodSource("seedsOfLookups")
+    void aNamedSourceIsWholeAndTheRestAddsUp(int seed) throws IOException {
+        LocalDate period = period(seed);
+        PeriodBorders borders = borders(seed);
+        List<Row> log = log(seed, 900);
+        int maxRows = List.of(SourceTable.MAX_ROWS, 20, 8, 2).get(seed % 4);
+        ServiceDays days = new ServiceDays(
+                period,
+                IntStream.range(0, ServiceDays.COUNT)
+                        .mapToObj(back -> startMs(period.minusDays(back)))
+                        .toList());
+        List<Path> tables = new ArrayList<>();
+        for (List<Row> rows : log.stream()
+                .collect(
+                        Collectors.groupingBy(row -> Math.floorMod(row.clickId().hashCode(), 3)))
+                .values()) {
+            Path shard = Files.createDirectory(folder.resolve("shard-" + tables.size()));
+            List<SegmentFiles> manifest = StoredArchive.write(rows, shard, () -> 1 + random.nextInt(600));
+            try (PeriodRecount recount = new PeriodRecount(
+                            borders,
+                            TestArchive.ONLY_SHARD,
+                            shard::resolve,
+                            TestArchive.LIMITS,
+                            shard,
+                            new OldRows.Indexed(shard.resolve("index")));
+                    SourceSums sums = new SourceSums(
+                            recount,
+                            days,
+                            TestArchive.LIMITS,
+                            shard,
+                            tables.isEmpty() ? SourceTable.MAX_ROWS : maxRows)) {
+                sums.follow();
+                recount.advance(_ -> manifest, anchor(borders));
+                recount.advance(_ -> manifest, Long.MAX_VALUE);
+                tables.add(Files.copy(sums.write().orElseThrow().path(), shard.resolve("table")));
+
+                assertThat(sums.agreesWith(Optional.of(tables.getLast()))).isTrue();
+                assertThat(sums.agreesWith(Optional.of(tables.getFirst()).filter(_ -> tables.size() > 1)))
+                        .isFalse();
+            }
+        }
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            List<SourceTable.Row> merged = new ArrayList<>();
+            SourceTable.merge(tables, database, maxRows, merged::add);
+
+            SourceRows.assertSumUp(merged, new Model(log, NEW_YORK, borders.graceMs()).changesBySource(period));
+            assertThat(merged).hasSizeLessThanOrEqualTo(maxRows + 1);
+            assertThat(merged.getLast().source() == null).as("it has a rest").isEqualTo(seed % 4 != 0);
+        }
+    }
+
     static IntStream seedsOfLookups() {
         return IntStream.range(0, Integer.getInteger("recount.seeds", 4));
     }
@@ -169,7 +224,7 @@ class RecountPropertyTest {
             assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
             exported.addAll(recount.filesRead().keySet());
-            for (CarriedRows.File file : recount.writeCarriedRows()) {
+            for (CarriedRows.File file : recount.writeCarriedRows(true)) {
                 String name = file.kind().label() + "-carried.parquet";
                 Files.copy(file.path(), folder.resolve(name));
                 carried.put(file.kind(), new SegmentFiles.File(name, file.sha256()));

@@ -7,7 +7,13 @@ sealed interface Row {
     String clickId();
 
     record Attempt(long stampMs, String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros)
-            implements Row {}
+            implements Row {
+        /** One of seven, so that a duplicate's mostly differs from its click's. */
+        String source() {
+            int number = Math.floorMod(stampMs + eventTimeMs / 3, 7);
+            return number == 0 ? null : "site '" + number;
+        }
+    }
 
     record Verdict(
             long stampMs,

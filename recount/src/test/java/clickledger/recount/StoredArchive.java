@@ -82,7 +82,7 @@ final class StoredArchive {
                                 a.adId(),
                                 a.eventTimeMs(),
                                 a.costMicros(),
-                                text(position, 0)))));
+                                a.source()))));
                         packed.next();
                         visitor.attempt(position++, a.stampMs(), packed);
                     }

@@ -48,7 +48,7 @@ final class TestArchive {
                         file(
                                 database,
                                 folder.resolve("attempts-" + number + tag + ".parquet"),
-                                "advertiser_id, ad_id, event_time_ms, cost_micros",
+                                "advertiser_id, ad_id, event_time_ms, cost_micros, source",
                                 attempts),
                         file(
                                 database,
@@ -63,8 +63,13 @@ final class TestArchive {
     private static String values(long position, Row row, boolean isOld) {
         String rest = switch (row) {
             case Row.Attempt a ->
-                "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT"
-                        .formatted(a.advertiserId(), a.adId(), a.eventTimeMs(), a.costMicros());
+                "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT, %s"
+                        .formatted(
+                                a.advertiserId(),
+                                a.adId(),
+                                a.eventTimeMs(),
+                                a.costMicros(),
+                                a.source() == null ? "NULL::VARCHAR" : text(a.source()));
             case Row.Verdict v ->
                 "%s, '%s', %d::BIGINT".formatted(text(v.verdictId()), v.isVoid() ? "void" : "retract", v.eventTimeMs())
                         + (isOld ? "" : ", %d::BIGINT, %d::BIGINT".formatted(v.advertiserId(), v.version()));

@@ -37,6 +37,7 @@ export function periodPage({ values: [name], signal }) {
       ),
       reconciliation(recount),
       stateCard(period),
+      sourcesCard(name),
       recount.conflicts > 0 && conflictsCard(name, signal),
       recount.unmatched_verdicts > 0 && unmatchedCard(name, signal),
       may("finance") && invoicesCard(name, signal),
@@ -75,6 +76,17 @@ function stateCard(period) {
       ["Hash", period.seal_hash && h("code", {}, period.seal_hash)],
       ["Previous hash", period.previous_seal_hash && h("code", {}, period.previous_seal_hash)],
     ),
+  );
+}
+
+/** @param {string} period */
+function sourcesCard(period) {
+  return card(
+    "Publishers",
+    note("The gross, voided and net figures of each source, by service day. They add up to the seal."),
+    action("sources.csv", async () => {
+      await download(path`/v1/periods/${period}/sources.csv`, {}, `${period}-sources.csv`);
+    }),
   );
 }
 

@@ -75,7 +75,7 @@ final class ModelRecount implements World.NodeService {
     public CompletableFuture<?> answer(int node, Request<?> request) {
         return switch (request) {
             case Recounting.Prepare _, Recounting.Forget _ -> CompletableFuture.completedFuture(Done.DONE);
-            case Recounting.Recount(ShardId shard, int period) ->
+            case Recounting.Recount(ShardId shard, int period, boolean _) ->
                 billed(node, shard, period).thenApply(billed -> new Recounting.Progress(result(billed, period)));
             case Recounting.RecountBuckets(ShardId shard, Sealing.SumBuckets sum) ->
                 billed(node, shard, sum.period()).thenApply(billed -> buckets(billed.within(sum.scope()), sum.bits()));
@@ -144,7 +144,8 @@ final class ModelRecount implements World.NodeService {
                                 .sum(),
                         carried(shard, node, period, changes),
                         digests.judged(),
-                        births.isEmpty() ? null : births));
+                        births.isEmpty() ? null : births,
+                        null));
     }
 
     /** A stand-in for the old rows, whose bytes differ from node to node as DuckDB's may. */

@@ -71,11 +71,14 @@ record ForgedExport(Path folder) {
         changeSeal(seal -> {
             seal.put("format", 1).remove(List.of("rules_version", "series", "gaps"));
             seal.get("click_shards")
-                    .forEach(shard ->
-                            ((ObjectNode) shard).remove(List.of("rows_digest_from", "rows_digest", "carried")));
+                    .forEach(shard -> ((ObjectNode) shard)
+                            .remove(List.of("rows_digest_from", "rows_digest", "carried", "sources")));
             seal.get("ledger_shards")
                     .forEach(shard -> ((ObjectNode) shard).remove(List.of("invoices_root", "evidence_sha256")));
         });
+        for (Path file : named("sources-")) {
+            Files.delete(file);
+        }
         return change("invoices-", "ALTER TABLE t DROP salt; ALTER TABLE t DROP series");
     }
 
@@ -107,7 +110,10 @@ record ForgedExport(Path folder) {
                 all.subMap(prefix, prefix + "~")
                         .forEach((name, hash) -> own.put(name.substring(prefix.length()), hash));
                 ObjectNode sealed = (ObjectNode) seal.get("click_shards").get(shard);
-                for (JsonNode carried : sealed.path("carried")) {
+                for (JsonNode carried : Stream.concat(
+                                sealed.path("carried").valueStream(),
+                                sealed.path("sources").valueStream())
+                        .toList()) {
                     String name = carried.get("name").asString();
                     ((ObjectNode) carried)
                             .put("sha256", own.remove(name))

@@ -118,6 +118,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
                                 7L,
                                 List.of(),
                                 null,
+                                null,
                                 null)));
             case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));

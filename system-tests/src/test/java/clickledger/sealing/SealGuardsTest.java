@@ -240,7 +240,8 @@ class SealGuardsTest {
                 return answer instanceof Recounting.Progress(Recounting.Result sound)
                         ? result(
                                 sound.partitions(),
-                                new Seal.ArchiveCut(5, 1, "f", List.of(), List.of(), 0L, 7L, List.of(file), null, null))
+                                new Seal.ArchiveCut(
+                                        5, 1, "f", List.of(), List.of(), 0L, 7L, List.of(file), null, null, null))
                         : answer;
             }
         });

@@ -24,7 +24,7 @@ public final class InvoiceCommand {
     static final String PERIOD = "A sealed period, such as 2027-01-05.";
     static final String ADVERTISER = "The advertiser's id.";
 
-    private static final String TO = "Write to this file (standard output).";
+    static final String TO = "Write to this file (standard output).";
 
     enum Format {
         CSV(Downloads.CSV),

@@ -100,6 +100,9 @@ public final class VoidCommand implements Callable<Integer> {
                 description = "Only where one source has more than N clicks on one ad in a minute; then all of them.")
         private @Nullable String limit;
 
+        @Option(names = "--by-source", description = "In the preview, also show the dearest sources.")
+        private boolean bySource;
+
         @Option(names = "--apply", description = "Create the rule. Without this, only show what it would void.")
         private boolean apply;
     }
@@ -164,7 +167,9 @@ public final class VoidCommand implements Callable<Integer> {
             if (rule.apply && !fileOptions.isDryRun()) {
                 apply(client, body);
             } else {
-                output.report(client.postRepeatable("/v1/rules/preview", body), this::printPreview);
+                output.report(
+                        client.postRepeatable("/v1/rules/preview" + (rule.bySource ? "?group_by=source" : ""), body),
+                        this::printPreview);
             }
         }
     }
@@ -210,6 +215,18 @@ public final class VoidCommand implements Callable<Integer> {
                     period.get("clicks").longValue(),
                     Wording.money(period, "cost_micros"),
                     period.get("sealed").booleanValue() ? "; sealed, so credited on a later invoice" : "");
+        }
+        for (JsonNode share : preview.path("sources")) {
+            output.line(
+                    "  source %s: %,d clicks, cost %s",
+                    share.hasNonNull("source") ? Wording.text(share, "source") : "(none)",
+                    share.get("clicks").longValue(),
+                    Wording.money(share, "cost_micros"));
+        }
+        long unlisted = preview.path("source_count").longValue(0)
+                - preview.path("sources").size();
+        if (unlisted > 0) {
+            output.line("  and %,d cheaper sources", unlisted);
         }
         long alreadyVoid = preview.get("already_void").longValue();
         if (alreadyVoid > 0) {

@@ -1,17 +1,11 @@
 package clickledger.core.fraud;
 
-import clickledger.core.explain.Search.ClickSum;
-import clickledger.core.fraud.RuleRequests.PeriodShare;
 import clickledger.core.fraud.RuleRequests.Touched;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import java.math.BigInteger;
-import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Works out what rules would void, a few at a time. */
@@ -32,7 +26,7 @@ final class Previews {
         this.turns = turns;
     }
 
-    CompletableFuture<Touched> of(RuleTerms terms) {
+    CompletableFuture<Touched> of(RuleTerms terms, boolean bySource) {
         if (running == MAX_RUNNING) {
             throw new Refusal(Refusal.Code.OVERLOADED, MAX_RUNNING + " previews are running already");
         }
@@ -44,7 +38,7 @@ final class Previews {
         });
         BurstRoom.Seat seat = room.new Seat();
         CompletableFuture<Touched> touched =
-                logs.ends().thenCompose(ends -> sum(terms, logs, seat, ClickLogs.positions(ends)));
+                logs.ends().thenCompose(ends -> sum(terms, bySource, logs, seat, ClickLogs.positions(ends)));
         running++;
         return touched.whenComplete((_, _) -> {
             running--;
@@ -52,11 +46,12 @@ final class Previews {
         });
     }
 
-    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, BurstRoom.Seat seat, ByShard<Long> end) {
-        SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
+    private CompletableFuture<Touched> sum(
+            RuleTerms terms, boolean bySource, ClickLogs logs, BurstRoom.Seat seat, ByShard<Long> end) {
+        PreviewSums sums = new PreviewSums(context.spec().calendar(), bySource);
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null
-                ? logs.sumWithVoidApart(terms.filter(), null, end, sum -> add(periods, sum))
+                ? logs.sumWithVoidApart(terms.filter(), null, end, sums::add)
                 : seat.passingCounter(logs, limit)
                         .offenders(terms.counted(), logs.starts(), end)
                         .thenApply(Map::keySet)
@@ -66,21 +61,9 @@ final class Previews {
                                 end,
                                 sum -> {
                                     if (bursts.contains(BurstKey.of(sum.burst()))) {
-                                        add(periods, sum);
+                                        sums.add(sum);
                                     }
                                 }));
-        return summed.thenApply(_ -> new Touched(List.copyOf(periods.values())));
-    }
-
-    private void add(SortedMap<Integer, PeriodShare> periods, ClickSum sum) {
-        int period = context.spec().calendar().periodOf(sum.burst().startMs());
-        periods.merge(
-                period,
-                new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros()), sum.voidClicks()),
-                (one, other) -> new PeriodShare(
-                        period,
-                        one.clicks() + other.clicks(),
-                        one.costMicros().add(other.costMicros()),
-                        one.alreadyVoid() + other.alreadyVoid()));
+        return summed.thenApply(_ -> sums.touched());
     }
 }

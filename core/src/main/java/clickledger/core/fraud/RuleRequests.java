@@ -46,11 +46,21 @@ public final class RuleRequests {
 
     /** What a rule would void of the clicks stored so far. It changes nothing. */
     @Format("rules.preview")
-    public record Preview(RuleTerms terms) implements Request<Touched> {}
+    public record Preview(RuleTerms terms, @Since(3) boolean bySource) implements Request<Touched> {
+        public Preview(RuleTerms terms) {
+            this(terms, false);
+        }
+    }
 
-    /** By service period, oldest first. */
+    /** By service period, oldest first, and if asked for, the dearest of {@code sourceCount} sources. */
     @Format("rules.touched")
-    public record Touched(List<PeriodShare> periods) {}
+    public record Touched(
+            List<PeriodShare> periods,
+            @Since(3) @Nullable List<SourceShare> sources,
+            @Since(3) int sourceCount) {}
+
+    /** Of the clicks that are not void yet. */
+    public record SourceShare(@Nullable String source, long clicks, BigInteger costMicros) {}
 
     /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */
     public record PeriodShare(int period, long clicks, BigInteger costMicros, long alreadyVoid) {}

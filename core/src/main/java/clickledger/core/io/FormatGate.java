@@ -60,6 +60,8 @@ public enum FormatGate {
     CREDITS(3),
 
     // Sealing and comparing replicas
+    /** A seal names a table by source, and its carried attempts have their source. A preview can be by source. */
+    SOURCES(3),
 
     // Files, backups and tokens
     /** Old files may leave the replicas for two buckets. */

@@ -3,6 +3,7 @@ package clickledger.core.sealing;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -10,7 +11,6 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,6 @@ final class Recounter {
         this.shard = shard;
         this.period = period;
         this.toAvoid = toAvoid;
-        // Neighbouring shards start on different nodes, to spread the work.
     }
 
     ShardId shard() {
@@ -64,20 +63,20 @@ final class Recounter {
 
     /** Fails unless the recount has finished. */
     CompletableFuture<Recounting.Result> result() {
-        return call(new Recounting.Recount(shard, period), POLL_TIMEOUT_MS).thenApply(progress -> {
-            Recounting.Result result = progress.result();
-            if (result == null) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + node);
-            }
-            return result;
-        });
+        return call(new Recounting.Recount(shard, period, context.allows(FormatGate.SOURCES)), POLL_TIMEOUT_MS)
+                .thenApply(progress -> {
+                    Recounting.Result result = progress.result();
+                    if (result == null) {
+                        throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + node);
+                    }
+                    return result;
+                });
     }
 
     /** Has the shard keep the files that its latest result carries, which only its node has yet. If that never gives them, another recounts. */
     CompletableFuture<Done> keepCarried(Recounting.Result result) {
-        List<FileRef> files = Objects.requireNonNull(result.archive().carried()).stream()
-                .map(CarriedFile::ref)
-                .toList();
+        List<FileRef> files =
+                result.archive().keptFiles().stream().map(CarriedFile::ref).toList();
         if (files.isEmpty()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }

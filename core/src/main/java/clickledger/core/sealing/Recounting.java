@@ -1,6 +1,7 @@
 package clickledger.core.sealing;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.BucketSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -25,9 +26,10 @@ public final class Recounting {
     @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
-    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. */
+    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source. */
     @Format("recount.run")
-    public record Recount(ShardId shard, int period) implements Request<Progress> {}
+    public record Recount(
+            ShardId shard, int period, @Since(3) boolean withSources) implements Request<Progress> {}
 
     /** Others have overruled the node's recount, so it drops that and its indexes of old rows, which may be the cause. */
     @Format(value = "recount.forget", since = 2)

@@ -13,6 +13,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ public record Seal(
      * @param carried the older rows that it looked up, in files that are not in that list
      * @param judged for the shard's replicas to check themselves by. The document and its hash leave it out
      * @param births those of the shard's {@link Ancestry} before the cut; null if there are none
+     * @param sources its table by source, or none if it bills nothing; null before format version 3
      */
     public record ArchiveCut(
             long cutPosition,
@@ -91,7 +93,15 @@ public record Seal(
             @Since(1) @Nullable Long rowsDigest,
             @Since(1) @Nullable List<CarriedFile> carried,
             @Since(1) @Nullable Judged judged,
-            @Since(3) @Nullable List<Birth> births) {
+            @Since(3) @Nullable List<Birth> births,
+            @Since(3) @Nullable List<CarriedFile> sources) {
+        /** The files that the recount wrote, which the shard keeps with its archive. */
+        public List<CarriedFile> keptFiles() {
+            return Stream.concat(Stream.ofNullable(carried), Stream.ofNullable(sources))
+                    .flatMap(List::stream)
+                    .toList();
+        }
+
         public List<Birth> birthsOrNone() {
             return births == null ? List.of() : births;
         }

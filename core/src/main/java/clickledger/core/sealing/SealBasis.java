@@ -149,8 +149,8 @@ final class SealBasis {
             if (!seal.equals(newest) && !(seal.statesDays() && seal.clusterId().equals(newest.clusterId()))) {
                 break;
             }
-            List<CarriedFile> carried = seal.archives().get(asked.shard()).carried();
-            if (carried != null && !carried.isEmpty()) {
+            List<CarriedFile> carried = seal.archives().get(asked.shard()).keptFiles();
+            if (!carried.isEmpty()) {
                 List<FileRef> files = carried.stream().map(CarriedFile::ref).toList();
                 return asked.call(new RecountEvidence.AskKept(seal.period(), files, asked.node() == null))
                         .thenApply(RecountEvidence.IsKept::kept);

@@ -65,6 +65,9 @@ public final class SealDocument {
             if (cut.carried() != null) {
                 writeCarried(shard.putArray("carried"), cut.carried());
             }
+            if (cut.sources() != null) {
+                writeCarried(shard.putArray("sources"), cut.sources());
+            }
         }
         ArrayNode ledgers = document.putArray("ledger_shards");
         for (Seal.LedgerClose close : seal.ledgers().values()) {
@@ -91,7 +94,9 @@ public final class SealDocument {
 
     /** The oldest that can hold it, so that an older verifier refuses only what it can't check. */
     private static int formatOf(Seal seal) {
-        if (seal.credits() != null || !seal.births().isEmpty()) {
+        if (seal.credits() != null
+                || !seal.births().isEmpty()
+                || seal.archives().values().stream().anyMatch(cut -> cut.sources() != null)) {
             return 3;
         }
         return seal.commitsToTables() ? 2 : 1;

@@ -132,14 +132,16 @@ final class CarriedCheck {
                         && files.put(kind, new SegmentFiles.File(name, sealed.sha256())) == null,
                 name,
                 "is not named like the one file of carried " + kind.label());
-        String columns = String.join(", ", kind.judgedColumns());
+        String columns = columns(kind);
         require(
                 ShapeCheck.columns(database, rows(kind))
                         .equals(ShapeCheck.columns(database, "(SELECT " + columns + " FROM " + kind.noRows() + ")")),
                 name,
                 "has other columns than carried rows have");
         database.set("rows", rows(kind));
-        database.set("required", kind == Kind.ATTEMPTS ? "*" : "* EXCLUDE (event_time_ms, advertiser_id)");
+        database.set(
+                "required",
+                kind == Kind.ATTEMPTS ? "lambda name: name <> 'source'" : "* EXCLUDE (event_time_ms, advertiser_id)");
         require(
                 database.number("SELECT count(*) FROM ${rows}") == sealed.rows()
                         && database.number("SELECT count(*) FROM ${rows} WHERE COLUMNS(${required}) IS NOT NULL")
@@ -160,9 +162,17 @@ final class CarriedCheck {
     }
 
     /** SQL for the columns that are carried, and the kind. Verdict files of the first rules lack some. */
-    private static String tagged(Kind kind, String rows) {
+    private String tagged(Kind kind, String rows) {
         return "(SELECT '%s' AS kind, %s FROM (FROM %s UNION ALL BY NAME %s))"
-                .formatted(kind.label(), String.join(", ", kind.judgedColumns()), rows, kind.noRows());
+                .formatted(kind.label(), columns(kind), rows, kind.noRows());
+    }
+
+    /** Only a seal with sums by source carries that column. */
+    private String columns(Kind kind) {
+        boolean withSources = export.seal().clickShards().get(shard).sources() != null;
+        return kind.judgedColumns().stream()
+                .filter(column -> withSources || !column.equals("source"))
+                .collect(joining(", "));
     }
 
     private static NavigableMap<Long, SegmentFiles> byPosition(Collection<SegmentFiles> segments) {

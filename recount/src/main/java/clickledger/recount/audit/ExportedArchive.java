@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Rebuilds one click shard's manifest from the exported files themselves, so that nothing but the seal is believed. */
 final class ExportedArchive {
@@ -22,6 +23,7 @@ final class ExportedArchive {
         SortedMap<String, String> hashes = export.under(folder);
         SealedPeriod.ClickShard sealed = export.seal().clickShards().get(shard);
         sealed.carriedFiles().forEach(file -> hashes.remove(file.name()));
+        Stream.ofNullable(sealed.sources()).flatMap(List::stream).forEach(file -> hashes.remove(file.name()));
         if (!Hashing.of(Hashing.list(hashes)).equals(sealed.filesSha256())) {
             throw new BrokenArchiveException(
                     folder, "doesn't hold the " + sealed.files() + " files that the seal names");

@@ -29,9 +29,6 @@ final class RecountCheck {
         }
     }
 
-    /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
-    private static final int OLDEST_SERVICE_DAYS = 130;
-
     private static final String FIGURES = "clicks, voided, cost_micros";
     private static final String WEIGHTED = FIGURES + ", clicks_weighted, voided_weighted, cost_weighted";
 
@@ -40,6 +37,10 @@ final class RecountCheck {
     private final Limits limits;
     private final Scratch scratch;
     private final List<Path> recountedLines = new ArrayList<>();
+
+    /** A wrong bill makes these differ too, and is the better thing to report. */
+    private final List<BrokenArchiveException> wrongSources = new ArrayList<>();
+
     private Totals total = Totals.ZERO;
     private Totals prior = Totals.ZERO;
     private Counts counts = Counts.ZERO;
@@ -56,6 +57,10 @@ final class RecountCheck {
         try (PeriodRecount recount = open(shard, carried)) {
             recount.advance(_ -> segments, seal.cutMs());
             checkDigest(shard, recount);
+            SourceCheck sources = new SourceCheck(export, shard, limits, scratch);
+            if (!sources.agreesWith(recount)) {
+                wrongSources.add(sources.wrong("differs from a fresh recount"));
+            }
             total = recount.partitions().values().stream().reduce(total, Totals::plus);
             prior = prior.plus(recount.priorPeriods());
             counts = counts.plus(recount.counts());
@@ -119,6 +124,9 @@ final class RecountCheck {
                 SELECT count(*), coalesce(sum(clicks_delta), 0)::BIGINT, coalesce(sum(cost_delta_micros), 0)::HUGEINT
                 FROM entries WHERE reason = 'recount'
                 """, row -> compareSeal(row.getLong(1), row.getLong(2), (BigInteger) row.getObject(3)));
+        if (!wrongSources.isEmpty()) {
+            throw wrongSources.getFirst();
+        }
     }
 
     private void compareSeal(long adjustments, long adjustedClicks, BigInteger adjustedCostMicros) {
@@ -166,9 +174,7 @@ final class RecountCheck {
 
     private void defineLines(Database database, String view, String rows) {
         database.set("rows", "(" + rows + ")");
-        database.set("start_ms", seal.startMs());
-        database.set("period", "DATE " + Database.literal(seal.period()));
-        database.set("starts_ms", seal.dayStartsMs(OLDEST_SERVICE_DAYS));
+        database.set("service_period", seal.serviceDays().dayOf("time_ms"));
         database.execute("CREATE VIEW " + view + " AS\n" + Database.script("audit-lines"));
     }
 

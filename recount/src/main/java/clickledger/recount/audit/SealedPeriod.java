@@ -4,6 +4,7 @@ import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.HandOver;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.Rules;
+import clickledger.recount.ServiceDays;
 import clickledger.recount.ShardShare;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -71,7 +72,8 @@ public record SealedPeriod(
             @Nullable Long rowsDigestFrom,
             @Nullable String rowsDigest,
             @Nullable List<CarriedFile> carried,
-            @Nullable List<HandOver> handOvers) {
+            @Nullable List<HandOver> handOvers,
+            @Nullable List<CarriedFile> sources) {
         List<HandOver> handOversOrNone() {
             return Objects.requireNonNullElse(handOvers, List.of());
         }
@@ -82,7 +84,7 @@ public record SealedPeriod(
         }
     }
 
-    /** The old attempts, or the old verdicts, that the recount looked up. */
+    /** The old attempts, or the old verdicts, that the recount looked up, or its table by source. */
     public record CarriedFile(String name, String sha256, long rows) {}
 
     /** The period's credits and charges. A seal has this from the cluster's first credit on. */
@@ -133,17 +135,16 @@ public record SealedPeriod(
         return clusterId.substring(0, Math.min(SERIES_LENGTH, clusterId.length()));
     }
 
-    /** The starts of the period and of the days before it, latest first. */
-    List<Long> dayStartsMs(int days) {
+    ServiceDays serviceDays() {
         List<Long> startsMs = new ArrayList<>(List.of(startMs));
-        for (int back = 1; back < days; back++) {
+        for (int back = 1; back < ServiceDays.COUNT; back++) {
             LocalDate day = period.minusDays(back);
             startsMs.add(
                     unevenDays == null
                             ? day.atStartOfDay(ZoneId.of(zone)).toInstant().toEpochMilli()
                             : startsMs.getLast() - unevenDays.getOrDefault(day, DAY_MS));
         }
-        return startsMs;
+        return new ServiceDays(period, startsMs);
     }
 
     /** Each has the number that follows its elder's. */

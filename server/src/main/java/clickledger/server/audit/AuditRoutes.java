@@ -82,7 +82,7 @@ public final class AuditRoutes {
                         .to(Json.CONTENT_TYPE, this::seal),
                 Route.get(
                                 "/v1/periods/{period}/archive/{shard}",
-                                "The files of one click shard that the recount read, and the old rows that it carried")
+                                "The files of one click shard that the recount read, and those that it wrote")
                         .audited()
                         .allow(Role.FINANCE)
                         .paged()
@@ -133,8 +133,7 @@ public final class AuditRoutes {
     }
 
     private static List<ArchiveFileView> carried(Seal.ArchiveCut cut, int skip) {
-        return Stream.ofNullable(cut.carried())
-                .flatMap(List::stream)
+        return cut.keptFiles().stream()
                 .skip(Math.max(0, skip))
                 .map(file -> new ArchiveFileView(file.ref().name(), file.ref().sizeBytes(), file.sha256()))
                 .toList();

@@ -13,6 +13,7 @@ import clickledger.core.io.Cursors;
 import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.OfKeys;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -21,6 +22,7 @@ import clickledger.server.billing.SealCache;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -128,7 +130,9 @@ public final class RuleRoutes {
             BigInteger costMicros,
             long alreadyVoid,
             List<PreviewedPeriod> periods,
-            @Nullable ExistingRule existingRule) {}
+            @Nullable ExistingRule existingRule,
+            @Nullable List<RuleRequests.SourceShare> sources,
+            @Nullable Integer sourceCount) {}
 
     /** The caller's rule with the same terms, so that asking for them voids nothing. {@code billedClicks} match it, and are not void. */
     record ExistingRule(long ruleId, long billedClicks) {}
@@ -145,6 +149,7 @@ public final class RuleRoutes {
         return List.of(
                 Route.post("/v1/rules/preview", "The clicks, money and periods that a rule would touch")
                         .allow(Role.FRAUD)
+                        .query(Parameter.optional("group_by", "With source, it also gives the 1,000 dearest sources."))
                         .takes(Terms.class)
                         .json(Preview.class, this::preview),
                 Route.post("/v1/rules", "Void every click that matches, also those still to come")
@@ -191,17 +196,29 @@ public final class RuleRoutes {
     private CompletableFuture<Preview> preview(Call call) {
         RuleTerms terms = terms(call);
         String by = call.caller().name();
+        String groupBy = call.optionalText("group_by");
+        if (groupBy != null && !groupBy.equals("source")) {
+            throw new Refusal(Refusal.Code.INVALID, "group_by must be source");
+        }
+        if (groupBy != null && !node.allows(FormatGate.SOURCES)) {
+            throw new Refusal(Refusal.Code.CONFLICT, "a preview by source needs the upgrade to be finished");
+        }
         return node.shards()
-                .callLeader(ShardId.CONTROL, new RuleRequests.Preview(terms), RuleRequests.PREVIEW_TIMEOUT_MS)
-                .thenCompose(touched -> seals.oldestUnsealed(SEALS_TIMEOUT_MS)
-                        .thenApply(open -> preview(touched.periods(), open.period())))
+                .callLeader(
+                        ShardId.CONTROL,
+                        new RuleRequests.Preview(terms, groupBy != null),
+                        RuleRequests.PREVIEW_TIMEOUT_MS)
+                .thenCompose(touched ->
+                        seals.oldestUnsealed(SEALS_TIMEOUT_MS).thenApply(open -> preview(touched, open.period())))
                 .thenCompose(preview -> repeatedRule(terms, by, Long.MAX_VALUE)
                         .thenApply(same -> same.map(rule -> new Preview(
                                         0,
                                         BigInteger.ZERO,
                                         preview.alreadyVoid(),
                                         List.of(),
-                                        new ExistingRule(rule.id(), preview.clicks())))
+                                        new ExistingRule(rule.id(), preview.clicks()),
+                                        groupBy == null ? null : List.of(),
+                                        groupBy == null ? null : 0))
                                 .orElse(preview)));
     }
 
@@ -217,7 +234,8 @@ public final class RuleRoutes {
                 });
     }
 
-    private static Preview preview(List<PeriodShare> shares, int firstUnsealed) {
+    private static Preview preview(RuleRequests.Touched touched, int firstUnsealed) {
+        List<PeriodShare> shares = touched.periods();
         return new Preview(
                 shares.stream().mapToLong(PeriodShare::clicks).sum(),
                 shares.stream().map(PeriodShare::costMicros).reduce(BigInteger.ZERO, BigInteger::add),
@@ -230,7 +248,9 @@ public final class RuleRoutes {
                                 share.costMicros(),
                                 share.period() < firstUnsealed))
                         .toList(),
-                null);
+                null,
+                touched.sources(),
+                touched.sources() == null ? null : touched.sourceCount());
     }
 
     private CompletableFuture<RuleInfo> create(Call call) {

@@ -32,6 +32,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.SideDisks;
+import clickledger.server.audit.SourcesRoute;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;
 import clickledger.server.recount.RecountService;
@@ -44,6 +45,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,7 +165,10 @@ public final class Node implements AutoCloseable {
                         config.configDir(),
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
-                new ConsoleRoutes().routes()));
+                Stream.concat(
+                                Stream.of(new SourcesRoute(services, RecountService.folderOf(config)).route()),
+                                new ConsoleRoutes().routes().stream())
+                        .toList()));
         Futures.orLog(directory.shutOut().thenAccept(api::refuseAll));
         started.push(api::drain);
         started.push(() -> host.handOverLeadership().join());

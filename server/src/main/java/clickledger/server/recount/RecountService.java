@@ -86,6 +86,11 @@ public final class RecountService implements AutoCloseable {
         Scratch.deleteLeftovers(scratch);
     }
 
+    /** For working files, which the next start deletes. */
+    public static Path folderOf(NodeConfig config) {
+        return config.dataDir().resolve("recount");
+    }
+
     /** Starts answering the control shard's requests, with the node's settings. */
     public static RecountService start(NodeConfig config, Transport transport, LocalArchives archives) {
         Limits limits = new Limits(
@@ -96,8 +101,7 @@ public final class RecountService implements AutoCloseable {
                         config.settings().get(Setting.RECOUNT_MEMORY),
                         config.settings().get(Setting.RECOUNT_SPILL))
                 .withReserve(config.settings().get(Setting.DISK_RESERVE));
-        RecountService service = new RecountService(
-                config.spec(), archives, limits, config.dataDir().resolve("recount"));
+        RecountService service = new RecountService(config.spec(), archives, limits, folderOf(config));
         transport.serve(Prepare.class, (_, request) -> service.prepare(request));
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(Recounting.Forget.class, (_, request) -> service.forget(request));
@@ -174,7 +178,7 @@ public final class RecountService implements AutoCloseable {
     private synchronized Job startJob(Recount request) {
         Job job = new Job(run(request.shard(), request.period(), recount -> {
             findings.keep(request.shard(), recount.finish());
-            return recount.result();
+            return recount.result(request.withSources());
         }));
         jobs.put(request, job);
         // The seal doesn't wait for this. A failure is logged, and a recount makes the indexes that it lacks.

@@ -28,7 +28,10 @@ import clickledger.recount.OldRows;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.ServiceDays;
 import clickledger.recount.ShardShare;
+import clickledger.recount.SourceSums;
+import clickledger.recount.SourceTable;
 import clickledger.recount.Totals;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
@@ -39,10 +42,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -67,7 +72,15 @@ final class ShardRecount implements AutoCloseable {
     private final LongFunction<List<SegmentFiles>> manifest;
     private final long firstStampMs;
     private final long cutMs;
-    private @Nullable List<CarriedFile> carried;
+    private final SourceSums sources;
+    private @Nullable Written written;
+
+    private record Written(
+            List<CarriedFile> carried, @Nullable List<CarriedFile> sources) {
+        Stream<CarriedFile> all() {
+            return sources == null ? carried.stream() : Stream.concat(carried.stream(), sources.stream());
+        }
+    }
 
     /** With the files that its seal has {@code carried} it needs no other old rows, and is only fit to give the findings. */
     ShardRecount(
@@ -104,6 +117,15 @@ final class ShardRecount implements AutoCloseable {
                                 carriedOf(SegmentFiles.Kind.ATTEMPTS, carried),
                                 carriedOf(SegmentFiles.Kind.VERDICTS, carried)));
         this.recount = start.apply(share());
+        ServiceDays days = new ServiceDays(
+                LocalDate.ofEpochDay(period),
+                IntStream.range(0, ServiceDays.COUNT)
+                        .mapToObj(back -> calendar.startMs(period - back))
+                        .toList());
+        this.sources = new SourceSums(recount, days, limits, scratch, SourceTable.MAX_ROWS);
+        if (carried == null) {
+            sources.follow();
+        }
         this.manifest = carried == null
                 ? window::since
                 : _ -> window.since(borders.wholeFromMs()).stream()
@@ -144,8 +166,9 @@ final class ShardRecount implements AutoCloseable {
         return this;
     }
 
-    /** It leaves the carried files in the replica's folder. */
-    Result result() {
+    /** It leaves the carried files and the table by source in the replica's folder. */
+    Result result(boolean withSources) {
+        Written files = written(withSources);
         List<PartitionSum> partitions = new ArrayList<>();
         recount.partitions()
                 .forEach((partition, sum) -> partitions.add(new PartitionSum(partition, amounts(sum), sum.digest())));
@@ -175,7 +198,7 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
                         digestsFrom,
                         recount.rowsDigest(digestsFrom),
-                        carriedFiles(),
+                        files.carried(),
                         new Judged(
                                 wholeHistory()
                                         .mapToLong(PeriodRecount::duplicatesDigest)
@@ -183,7 +206,8 @@ final class ShardRecount implements AutoCloseable {
                                 wholeHistory()
                                         .mapToLong(PeriodRecount::voidsDigest)
                                         .sum()),
-                        births.isEmpty() ? null : births));
+                        births.isEmpty() ? null : births,
+                        files.sources()));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {
@@ -255,6 +279,7 @@ final class ShardRecount implements AutoCloseable {
     @Override
     public void close() {
         wholeHistory().forEach(PeriodRecount::close);
+        sources.close();
     }
 
     private ShardRecount reportingDamage(Runnable work) {
@@ -268,28 +293,45 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** A replica deletes a damaged file that no checkpoint names yet, and then they are written again. */
-    private List<CarriedFile> carriedFiles() {
-        if (carried == null
-                || !carried.stream()
+    private Written written(boolean withSources) {
+        if (written == null
+                || withSources != (written.sources() != null)
+                || !written.all()
                         .allMatch(file ->
                                 Files.exists(archives.file(id, file.ref().name())))) {
-            carried = recount.writeCarriedRows().stream().map(this::store).toList();
+            written = new Written(
+                    recount.writeCarriedRows(withSources).stream()
+                            .map(this::store)
+                            .toList(),
+                    withSources ? sources.write().map(this::store).stream().toList() : null);
         }
-        return carried;
+        return written;
     }
 
     private CarriedFile store(CarriedRows.File file) {
-        String name = ArchiveNames.ofCarried(file.kind().label(), id, period, file.sha256());
-        try (FileChannel written = FileChannel.open(file.path(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            written.force(true);
+        return store(
+                ArchiveNames.ofCarried(file.kind().label(), id, period, file.sha256()),
+                file.path(),
+                file.sha256(),
+                file.rows());
+    }
+
+    private CarriedFile store(SourceTable table) {
+        String sha256 = Hashing.of(table.path());
+        return store(ArchiveNames.ofSources(id, period, sha256), table.path(), sha256, table.rows());
+    }
+
+    private CarriedFile store(String name, Path path, String sha256, long rows) {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            file.force(true);
             CRC32C crc = new CRC32C();
-            long sizeBytes = Channels.newInputStream(written)
+            long sizeBytes = Channels.newInputStream(file)
                     .transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), crc));
             FileRef ref = new FileRef(name, sizeBytes, (int) crc.getValue());
             // The copies are checked by the CRC alone, so that must be of the very bytes that the seal will name.
-            Hashing.check(file.path(), file.sha256());
-            Durable.move(file.path(), archives.file(id, name));
-            return new CarriedFile(ref, file.sha256(), file.rows());
+            Hashing.check(path, sha256);
+            Durable.move(path, archives.file(id, name));
+            return new CarriedFile(ref, sha256, rows);
         } catch (IOException e) {
             throw new UncheckedIOException("can't store " + name, e);
         }

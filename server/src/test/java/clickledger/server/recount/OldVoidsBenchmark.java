@@ -136,7 +136,7 @@ final class OldVoidsBenchmark {
             archives.throughMs = SPEC.calendar().cutMs(period) - RecountBenchmark.HEAD_START_MS;
             recount.advance().indexAhead();
             archives.throughMs = SPEC.calendar().cutMs(period);
-            result = recount.finish().result();
+            result = recount.finish().result(true);
         }
         double cpuSeconds = (RecountBenchmark.cpuNs() - startCpuNs) / 1e9;
         long readBytes = bytesRead() - startBytes;

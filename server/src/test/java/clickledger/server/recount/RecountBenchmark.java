@@ -58,7 +58,7 @@ final class RecountBenchmark {
                         archives.throughMs = throughMs;
                         measure(recount, cutMs - throughMs, rowsADay);
                     }
-                    Result result = recount.result();
+                    Result result = recount.result(true);
                     System.out.printf(
                             "  %d duplicates, %d files%n",
                             result.duplicates(), result.archive().files());

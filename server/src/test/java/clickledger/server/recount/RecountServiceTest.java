@@ -268,7 +268,7 @@ class RecountServiceTest {
             }
         };
         try {
-            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true)));
             awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null)));
         } finally {
             diskReturns.complete(Done.DONE);
@@ -291,7 +291,7 @@ class RecountServiceTest {
             }
         };
         try {
-            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true)));
         } finally {
             isDying.set(false);
         }
@@ -392,7 +392,7 @@ class RecountServiceTest {
     private Recounting.Result result() {
         Recounting.Result result = null;
         while (result == null) {
-            result = service.recount(new Recounting.Recount(SHARD, PERIOD))
+            result = service.recount(new Recounting.Recount(SHARD, PERIOD, true))
                     .join()
                     .result();
         }

@@ -30,7 +30,15 @@ public final class ArchiveNames {
 
     /** A {@link CarriedFile}. Patterns such as {@code attempts*} match it too, so SQL over an export can't overlook it. */
     public static String ofCarried(String table, ShardId shard, int period, String sha256) {
-        return table + "_carried-" + shard + "-" + BillingCalendar.name(period) + "-" + sha256.substring(0, HASH_DIGITS)
+        return ofPeriod(table + "_carried", shard, period, sha256);
+    }
+
+    public static String ofSources(ShardId shard, int period, String sha256) {
+        return ofPeriod("sources", shard, period, sha256);
+    }
+
+    private static String ofPeriod(String table, ShardId shard, int period, String sha256) {
+        return table + "-" + shard + "-" + BillingCalendar.name(period) + "-" + sha256.substring(0, HASH_DIGITS)
                 + FileStore.ARCHIVE_SUFFIX;
     }
 
