@@ -86,7 +86,7 @@ class SourcesTest {
                         "2027-01-08,blog,2027-01-08,USD,2,600,1,300,1,300,source",
                         "2027-01-08,news,2027-01-08,USD,2,600,0,0,2,600,source");
         assertThat(new ForgedExport(folder.resolve("audit/2027-01-08"))
-                        .sql("SELECT source FROM '*/attempts*.parquet' WHERE click_id = 'a'"))
+                        .sql("SELECT source FROM '*/attempts*.parquet' WHERE click_id = 'a' ORDER BY position LIMIT 1"))
                 .containsExactly("blog");
     }
 

@@ -121,10 +121,16 @@ public final class Search {
      * Sums clicks: by burst those in the sorted {@code buckets}, or without buckets all by minute.
      *
      * @param voidApart whether clicks that are void now are counted apart, or like any other
+     * @param bySource whether it sums by burst even without buckets
      */
     @Format("search.sum-clicks")
     public record SumClicks(
-            ClickFilter filter, int @Nullable [] buckets, boolean voidApart, long fromPosition, long endPosition)
+            ClickFilter filter,
+            int @Nullable [] buckets,
+            boolean voidApart,
+            long fromPosition,
+            long endPosition,
+            @Since(3) boolean bySource)
             implements Request<ClickSums> {
         @Override
         public Lane lane() {

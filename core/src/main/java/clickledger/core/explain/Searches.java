@@ -196,7 +196,9 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
         Map<Burst, ClickSum> sums = new LinkedHashMap<>();
         for (StoredAttempt row : found.rows()) {
             if (isClickIn(sum.buckets(), row)) {
-                Burst burst = sum.buckets() != null ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
+                Burst burst = sum.buckets() != null || sum.bySource()
+                        ? Burst.of(row.attempt())
+                        : Burst.ofMinute(row.attempt());
                 ClickSum one = isVoid.test(row.attempt())
                         ? new ClickSum(burst, 0, 0, 1)
                         : new ClickSum(burst, 1, row.attempt().costMicros(), 0);

@@ -143,19 +143,24 @@ record ClickLogs(
             ByShard<Long> from,
             ByShard<Long> end,
             Consumer<ClickSum> into) {
-        return sum(filter, buckets, false, from, end, into);
+        return sum(filter, buckets, false, false, from, end, into);
     }
 
     /** The same from the start of the logs, with the clicks that are void now counted apart. */
     CompletableFuture<?> sumWithVoidApart(
-            ClickFilter filter, int @Nullable [] buckets, ByShard<Long> end, Consumer<ClickSum> into) {
-        return sum(filter, buckets, true, starts(), end, into);
+            ClickFilter filter,
+            int @Nullable [] buckets,
+            boolean bySource,
+            ByShard<Long> end,
+            Consumer<ClickSum> into) {
+        return sum(filter, buckets, true, bySource, starts(), end, into);
     }
 
     private CompletableFuture<?> sum(
             ClickFilter filter,
             int @Nullable [] buckets,
             boolean voidApart,
+            boolean bySource,
             ByShard<Long> from,
             ByShard<Long> end,
             Consumer<ClickSum> into) {
@@ -165,7 +170,7 @@ record ClickLogs(
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
-                at -> search(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard)))
+                at -> search(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard), bySource))
                         .thenApply(part -> {
                             part.sums().forEach(into);
                             return part.nextPosition();

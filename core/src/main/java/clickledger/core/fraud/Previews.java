@@ -51,13 +51,14 @@ final class Previews {
         PreviewSums sums = new PreviewSums(context.spec().calendar(), bySource);
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null
-                ? logs.sumWithVoidApart(terms.filter(), null, end, sums::add)
+                ? logs.sumWithVoidApart(terms.filter(), null, bySource, end, sums::add)
                 : seat.passingCounter(logs, limit)
                         .offenders(terms.counted(), logs.starts(), end)
                         .thenApply(Map::keySet)
                         .thenCompose(bursts -> logs.sumWithVoidApart(
                                 BurstCounter.narrow(terms.filter(), bursts),
                                 BurstCounter.bucketsOf(bursts),
+                                bySource,
                                 end,
                                 sum -> {
                                     if (bursts.contains(BurstKey.of(sum.burst()))) {

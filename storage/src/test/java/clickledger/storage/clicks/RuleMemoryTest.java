@@ -249,7 +249,7 @@ class RuleMemoryTest {
                 .sorted()
                 .toArray();
 
-        Search.ClickSums step = shard.call(new Search.SumClicks(terms(1).filter(), buckets, false, 0, 30_000));
+        Search.ClickSums step = shard.call(new Search.SumClicks(terms(1).filter(), buckets, false, 0, 30_000, false));
 
         assertThat(step.sums()).isNotEmpty().hasSize((int) step.nextPosition());
         assertThat(Wire.encode(step).length).isLessThan(Search.STEP_BYTES / 3);
