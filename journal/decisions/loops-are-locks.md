@@ -114,6 +114,6 @@ collector took 8 to 30 ms. In calm periods an entry waited 2 to 3 ms for its tur
 
 I suspected that bursts of background work used up the idle time, and so ended their own [giving way](2027-01-06-giving-way.md). They don't: at 2.8 million/s on ten quiet cores it stayed on with and without
 [a patch](../experiments/giving-way-longer.patch) against that. The p99s were 111 and 972 ms without it, and 286 and 2,955 with it, at 2.6 to 3.1 µs. One more run of each overran its time limit. In all four, the p99 of five seconds rose
-in the last ten, at about 100 million ids, and in three the CPU did not rise with it. That was not traced.
+in the last ten, at about 100 million ids, and in three the CPU did not rise with it. [A later trace](what-makes-the-tail.md) found other causes than the ids.
 
 What could still pay at low rates is fewer syncs and messages a round: one log for a node's shards, and leaders that gather on one node while the load is light. Neither was tried.
