@@ -1,5 +1,7 @@
 # Where an attempt's CPU goes, and what small changes still give
 
+Superseded in part by [Fewer writes to peers, and less compiling](fewer-writes-less-compiling.md), which lowers the estimates for the compilers, verdicts and copies.
+
 **Problem.** Saturated, three nodes take 2.7 µs an attempt, and four million a second need about 2.0. We looked for that gap in storage, the ledger, verdicts and the JVM's
 options, without changing a stored byte or a check. **We found about 15 ns of the 700.** The profile is flat, and its large items need changes of design.
 

@@ -90,7 +90,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         return peerThreads;
     }
 
-    /** For the lane of copies. They are about half of the bytes between nodes, and no click waits for them. */
+    /** For the lane of copies. No click waits for their bytes, so none should wait behind them. */
     public EventLoop bulkThread() {
         return bulkThreads.next();
     }
