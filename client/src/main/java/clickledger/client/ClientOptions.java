@@ -53,7 +53,7 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Submitted items are sent when there are this many, or when the first has waited for {@code linger}. */
+    /** Submitted items are sent when there are this many, or when the first has waited for {@code linger}. A busy sender to many nodes waits up to four times as long. */
     public ClientOptions batching(int items, Duration linger) {
         require(items >= 1 && items <= Batch.MAX_ITEMS, "a batch holds 1 to " + Batch.MAX_ITEMS + " items");
         this.batchItems = items;

@@ -13,11 +13,19 @@ import java.util.function.Supplier;
  * Sorts items into one open batch for each leader. A batch closes when it is full, or its first item has lingered. Those that are then too
  * small for a request of their own are joined, and go through a gateway. It reads no clock, and is not thread-safe.
  *
+ * <p>A busy sender sends every batch straight to its leader. Among many nodes its batches linger longer, since a request's packets
+ * cost more than its items, and each node gets only a small share of those.
+ *
  * @param <T> what the caller keeps with each item
  */
 public final class OpenBatches<T> {
     /** A request costs a node about as much as forwarding this many items does. */
     static final int FEWEST_DIRECT_ITEMS = 32;
+
+    /** Holds a busy sender to about 1,500 requests a second, until its batches are full. */
+    private static final long LINGER_NS_PER_NODE = 666_667;
+
+    private static final int MOST_LINGERS = 4;
 
     private final Supplier<Routes> routes;
     private final Batch.Kind kind;
@@ -25,6 +33,10 @@ public final class OpenBatches<T> {
     private final long lingerNs;
     private final Map<Integer, Open<T>> byLeader = new HashMap<>();
     private final List<Closed<T>> closed = new ArrayList<>();
+    private boolean isBusy;
+    private long currentLingerNs;
+    private long countedItems;
+    private long countedSinceNs;
 
     /** A batch to send, and its items' tags in the same order. */
     public record Closed<T>(Batch batch, List<T> tags) {}
@@ -49,6 +61,7 @@ public final class OpenBatches<T> {
         this.kind = kind;
         this.batchItems = batchItems;
         this.lingerNs = lingerNs;
+        currentLingerNs = lingerNs;
     }
 
     /** Takes an item as {@link Batch.Builder#addJson} does. {@code nowNs} is asked only for a batch's first item. */
@@ -64,7 +77,9 @@ public final class OpenBatches<T> {
         }
         if (open.tags.isEmpty()) {
             open.sinceNs = nowNs.getAsLong();
+            judgeRate(known.nodeCount(), open.sinceNs);
         }
+        countedItems++;
         append(open, json, offset, length, tag);
         return open;
     }
@@ -83,18 +98,18 @@ public final class OpenBatches<T> {
         long leastNs = Long.MAX_VALUE;
         for (Open<T> open : byLeader.values()) {
             if (!open.tags.isEmpty()) {
-                leastNs = Math.min(leastNs, lingerNs - (nowNs - open.sinceNs));
+                leastNs = Math.min(leastNs, currentLingerNs - (nowNs - open.sinceNs));
             }
         }
         return leastNs;
     }
 
     public void closeLingered(long nowNs) {
-        closeIf(open -> nowNs - open.sinceNs >= lingerNs);
+        closeIf(open -> nowNs - open.sinceNs >= currentLingerNs, isBusy ? 1 : FEWEST_DIRECT_ITEMS);
     }
 
     public void closeAll() {
-        closeIf(open -> true);
+        closeIf(open -> true, FEWEST_DIRECT_ITEMS);
     }
 
     /** The batches that have closed since the last call. */
@@ -107,6 +122,19 @@ public final class OpenBatches<T> {
         return taken;
     }
 
+    /** The sender is busy if, at its recent rate, the longer linger gives each node enough for a request. */
+    private void judgeRate(int nodes, long nowNs) {
+        long longerNs =
+                Math.max(lingerNs, MOST_LINGERS * Math.min(nodes * LINGER_NS_PER_NODE / MOST_LINGERS, lingerNs));
+        long elapsedNs = nowNs - countedSinceNs;
+        if (countedItems == 0 || elapsedNs > longerNs) {
+            isBusy = nodes > 0 && (double) countedItems * longerNs / elapsedNs >= FEWEST_DIRECT_ITEMS * nodes;
+            currentLingerNs = isBusy ? longerNs : lingerNs;
+            countedItems = 0;
+            countedSinceNs = nowNs;
+        }
+    }
+
     private void append(Open<T> open, byte[] json, int offset, int length, T tag) {
         open.lines.addJson(json, offset, length);
         open.tags.add(tag);
@@ -115,10 +143,10 @@ public final class OpenBatches<T> {
         }
     }
 
-    private void closeIf(Predicate<Open<T>> isDue) {
+    private void closeIf(Predicate<Open<T>> isDue, int fewestDirectItems) {
         List<Open<T>> small = new ArrayList<>();
         for (Open<T> open : List.copyOf(byLeader.values())) {
-            if (open.tags.size() < FEWEST_DIRECT_ITEMS && !open.tags.isEmpty()) {
+            if (open.tags.size() < fewestDirectItems && !open.tags.isEmpty()) {
                 small.add(open);
             } else if (!open.tags.isEmpty() && isDue.test(open)) {
                 close(open);

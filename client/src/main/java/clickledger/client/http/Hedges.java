@@ -30,8 +30,18 @@ final class Hedges {
     private final Steering steering;
     private final ObjLongConsumer<Runnable> scheduleInMs;
     private final List<Watched> watched = new ArrayList<>();
-    private int savedAnswers;
-    private long meanNs = LEAST_WAIT_NS;
+
+    /**
+     * What one node's answers have earned. With one account for all, the slowest of thirty nodes would get a copy of every batch, just
+     * when it can least take them. Guarded by the {@link Hedges}.
+     */
+    static final class Account {
+        private int savedAnswers;
+        private long meanNs = LEAST_WAIT_NS;
+
+        /** When the latest batch that the node has confirmed was sent. */
+        private long confirmedSentNs = System.nanoTime();
+    }
 
     private static final class Watched {
         final long sentNs = System.nanoTime();
@@ -68,13 +78,15 @@ final class Hedges {
     }
 
     private synchronized void ended(Watched one, @Nullable Response response) {
+        Account account = one.node.hedges;
         if (Race.confirmsAll(response)) {
-            savedAnswers = Math.min(savedAnswers + 1, MOST_SAVED_ANSWERS);
+            account.savedAnswers = Math.min(account.savedAnswers + 1, MOST_SAVED_ANSWERS);
             // The late ones must not make lateness seem usual.
-            meanNs += (Math.min(System.nanoTime() - one.sentNs, 3 * meanNs) - meanNs) / ANSWERS_IN_THE_MEAN;
-            one.node.confirmed(one.sentNs);
+            account.meanNs += (Math.min(System.nanoTime() - one.sentNs, 3 * account.meanNs) - account.meanNs)
+                    / ANSWERS_IN_THE_MEAN;
+            account.confirmedSentNs += Math.max(0, one.sentNs - account.confirmedSentNs);
         } else if (response != null && response.isOverloaded()) {
-            savedAnswers = 0;
+            account.savedAnswers = 0;
         }
     }
 
@@ -89,18 +101,19 @@ final class Hedges {
     /** It takes two looks, since after a pause the answers come together, in any order. */
     private boolean staysLate(Watched one, long nowNs) {
         boolean wasLate = one.wasLate;
-        one.wasLate = nowNs - one.sentNs > Math.max(LEAST_WAIT_NS, 2 * meanNs)
-                && (one.node.hasConfirmedOneSentAfter(one.sentNs) || one.node.seemsGone(SILENCE_NS));
+        one.wasLate = nowNs - one.sentNs > Math.max(LEAST_WAIT_NS, 2 * one.node.hedges.meanNs)
+                && (one.node.hedges.confirmedSentNs - one.sentNs > 0 || one.node.seemsGone(SILENCE_NS));
         return wasLate && one.wasLate;
     }
 
     private boolean hedge(Watched one) {
-        NodeEndpoint other = savedAnswers < ANSWERS_PER_HEDGE ? null : steering.goodNodeOtherThan(one.node);
+        NodeEndpoint other =
+                one.node.hedges.savedAnswers < ANSWERS_PER_HEDGE ? null : steering.goodNodeOtherThan(one.node);
         CompletableFuture<Response> answer = other == null ? null : one.race.startHedge();
         if (other == null || answer == null) {
             return false;
         }
-        savedAnswers -= ANSWERS_PER_HEDGE;
+        one.node.hedges.savedAnswers -= ANSWERS_PER_HEDGE;
         other.send(one.request, answer);
         return true;
     }

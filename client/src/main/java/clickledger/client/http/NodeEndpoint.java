@@ -21,6 +21,7 @@ final class NodeEndpoint {
     private static final long LONGEST_CHECK_INTERVAL_NS = 1_000_000_000;
 
     final BaseUrl url;
+    final Hedges.Account hedges = new Hedges.Account();
     private final Addresses addresses;
     private final List<ConnectionPool> pools;
     private final ConnectionPool checks;
@@ -37,9 +38,6 @@ final class NodeEndpoint {
 
     /** Two threads may lose each other's update, which costs one sample. */
     private volatile long usualWriteNs;
-
-    /** When the latest batch that it has confirmed was sent. Guarded by the {@link Hedges}. */
-    private long confirmedSentNs = System.nanoTime();
 
     // These belong to the thread that watches, which is also that of the checks.
     private boolean checking;
@@ -113,14 +111,6 @@ final class NodeEndpoint {
 
     int batchesAsGateway() {
         return forwardedClicks.requests() + verdicts.requests();
-    }
-
-    void confirmed(long sentNs) {
-        confirmedSentNs += Math.max(0, sentNs - confirmedSentNs);
-    }
-
-    boolean hasConfirmedOneSentAfter(long sentNs) {
-        return confirmedSentNs - sentNs > 0;
     }
 
     /** For a node that has left the cluster. */

@@ -55,6 +55,10 @@ public final class Routes {
                 Ranges.parse(answer.required("advertisers")));
     }
 
+    public int nodeCount() {
+        return nodes.size();
+    }
+
     public boolean areKnown() {
         return speaker != NO_NODE;
     }

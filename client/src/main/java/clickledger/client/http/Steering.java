@@ -1,10 +1,11 @@
 package clickledger.client.http;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Steering {
     /** A small sender keeps to one gateway, whose connections are then warm. With more under way it uses all. */
     private static final int MOST_AT_ONE_GATEWAY = 8;
+
+    /** Each gateway sends a leader a message on every beat. From all nodes, those would cost it more than the requests that it is spared. */
+    private static final int MOST_DETOURS = 6;
 
     private final List<NodeEndpoint> given;
     private final Function<BaseUrl, Optional<NodeEndpoint>> learn;
@@ -44,7 +48,7 @@ final class Steering {
     void follow(Routes routes) {
         List<NodeEndpoint> before = view.all;
         List<NodeEndpoint> all = new ArrayList<>(given);
-        Map<Integer, NodeEndpoint> byId = new HashMap<>();
+        Map<Integer, NodeEndpoint> byId = new TreeMap<>();
         for (Routes.Node node : routes.nodes) {
             before.stream()
                     .filter(known -> known.url.isSamePlaceAs(node.url()))
@@ -87,7 +91,18 @@ final class Steering {
 
     /** The node itself, or a gateway if it is better avoided. */
     NodeEndpoint wayTo(NodeEndpoint destination) {
-        return destination.isGood() ? destination : next(Way.NEXT_NODE);
+        if (destination.isGood()) {
+            return destination;
+        }
+        NodeEndpoint detour = nextThat(detoursTo(destination), NodeEndpoint::isGood);
+        return detour != null ? detour : next(Way.NEXT_NODE);
+    }
+
+    /** The same for all clients. They lie opposite it in the order of ids, since its neighbours hold its replicas and take its leads. */
+    private List<NodeEndpoint> detoursTo(NodeEndpoint destination) {
+        List<NodeEndpoint> ring = new ArrayList<>(view.byId.values());
+        Collections.rotate(ring, -ring.indexOf(destination) - ring.size() / 2);
+        return ring.subList(0, Math.min(MOST_DETOURS, ring.size()));
     }
 
     NodeEndpoint choose(Way way) {

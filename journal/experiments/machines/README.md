@@ -1,0 +1,14 @@
+# A rig for separate machines
+
+Install and prime clickledger on each machine, and copy the folder that `init --set purpose=test` wrote to all of them. Then give each the same
+command, with its own `--me`. The servers come first, and the generators after them.
+
+```sh
+./rig.py --program /opt/clickledger/clickledger --cluster cluster --work /var/tmp/rig --results results \
+  --servers db1:7400,db2:7400,db3:7400 --generators 2 --me 0 --at EPOCH_SECONDS \
+  wipe start found healthy,rate=250000,reads=5000 plain,rate=250000,way=plain
+```
+
+`wipe` deletes `--work`. `RUN` in `rig.py` lists a run's keys. Its `gap` must outlast the check of the totals: allow 35 s for 200 million attempts.
+`$NETWORK_DEVICE` names the device whose packets are counted. Gather the results, one folder a machine, and give their parent to `report.py`.
+[The journal](../../measurements/separate-machines.md) has the runs.
