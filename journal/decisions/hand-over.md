@@ -1,5 +1,7 @@
 # A click shard hands part of its ids to a new one
 
+[Growing in one plan](growing-in-one-plan.md) supersedes how children are chosen, placed and warmed.
+
 ## The problem
 
 The number of shards was fixed when a cluster was created. Grown from three nodes to nine under load, a cluster still had three click leaders. Starting with many shards is no cure: on three nodes at 25,000 attempts/s,

@@ -21,6 +21,7 @@ import clickledger.core.clicks.HandOverTampering;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
@@ -38,9 +39,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,58 @@ class HandOverTest {
                                 () -> planted.story().play(planted.bug().tamper()))
                         .isInstanceOf(AssertionError.class)
                         .hasMessageContaining(planted.bug().symptom()));
+    }
+
+    @Test
+    void aChildCopiesBeforeItsTurnAndKeepsOnlyTheFilesOfItsParent() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.churnParentsFiles();
+        script.churnFiles(HandOverScript.BYSTANDER, script::ofTheBystander);
+        HandOverScript.Gate fence = script.hold(PARENT, HandOver.Fence.class);
+        script.operator.want(2);
+        fence.awaitRequest();
+
+        script.operator.want(4);
+        awaitFilesOf(script, 4, Set.of(HandOverScript.BYSTANDER));
+        awaitFilesOf(script, 5, Set.of(PARENT));
+        script.world.nodes().forEach(node -> {
+            node.kill();
+            node.start();
+        });
+        script.operator.want(3);
+        awaitFilesOf(script, 4, Set.of(PARENT));
+        awaitFilesOf(script, 5, Set.of());
+
+        script.end();
+        assertThat(script.world.shardMap().version()).isEqualTo(3);
+    }
+
+    private static void awaitFilesOf(HandOverScript script, int child, Set<ShardId> storers) {
+        script.await(
+                "click-" + child + " has the files of " + storers,
+                () -> script.world.nodes().stream()
+                        .allMatch(node ->
+                                script.world.group(ShardId.click(child)).on(node.id()).disk().files().list().stream()
+                                        .flatMap(name -> ArchiveNames.storerOf(name).stream())
+                                        .collect(Collectors.toSet())
+                                        .equals(storers)));
+    }
+
+    @Test
+    void aLateRequestDeletesNoFileOfASeed() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        HandOver.Open open =
+                (HandOver.Open) script.growUpTo(CHILD, HandOver.Open.class).awaitRequest();
+        script.inspector.ask(CHILD, new HandOver.Inherit(PARENT, open.seed(), true));
+
+        for (Request<?> late : List.of(
+                new HandOver.Disinherit(), new HandOver.Inherit(HandOverScript.BYSTANDER, open.seed(), false))) {
+            assertThat(script.askThroughANode(CHILD, late).exceptionNow()).hasMessageContaining("is taking over");
+        }
+        assertThat(open.seed().files())
+                .allMatch(script.world.group(CHILD).leaders().getFirst().disk()::has);
+        script.end();
     }
 
     @Test

@@ -71,6 +71,7 @@ class GrownClusterTest {
             checkFindings();
             checkExplanations();
             checkExports();
+            checkInheritedFilesAreHeldOnce();
 
             // Without the lists that the seal left, the nodes make them again.
             for (int node = 1; node <= 3; node++) {
@@ -97,6 +98,10 @@ class GrownClusterTest {
     }
 
     private void grow() {
+        await().atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertThat(clickledger("status --dir", folder.resolve("cluster"))
+                                .out())
+                        .contains("run: clickledger nodes shards 3"));
         Command tooMany = clickledger("nodes shards 13 --dir", folder.resolve("cluster"));
         assertThat(tooMany.err()).contains("must be from 1 to 12");
         clickledger("nodes shards 2 --dir", folder.resolve("cluster")).succeeded();
@@ -166,6 +171,27 @@ class GrownClusterTest {
                 .containsPattern("carries (\\d+) old rows, of which \\1 were found");
         assertThat(Files.readString(audit.resolve(DAY).resolve("seal.json")))
                 .contains("\"adjustments\":0,", "\"parent\":1,\"child\":3");
+    }
+
+    private void checkInheritedFilesAreHeldOnce() throws IOException {
+        Path export = folder.resolve("audit").resolve(DAY);
+        assertThat(storedByTheFirst(export.resolve("click-3")))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(
+                                Files.isSameFile(export.resolve("click-0", name), export.resolve("click-3", name)))
+                        .isTrue());
+
+        Path backup = folder.resolve("backup");
+        clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
+        assertThat(storedByTheFirst(backup.resolve("click-0"))).isNotEmpty();
+        assertThat(storedByTheFirst(backup.resolve("click-3"))).isEmpty();
+    }
+
+    private static List<String> storedByTheFirst(Path shard) throws IOException {
+        return new LocalDisk(shard)
+                .list("").stream()
+                        .filter(name -> name.contains("attempts-click-0-"))
+                        .toList();
     }
 
     private void seal(String day, int daysAfterNoon) {

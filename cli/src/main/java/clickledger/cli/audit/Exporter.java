@@ -17,7 +17,9 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +39,7 @@ final class Exporter {
     private final LocalDate period;
     private final String periodPath;
     private final Consumer<ShardId> onExported;
+    private final Map<String, Object> turns = new ConcurrentHashMap<>();
     private final LongAdder reusedFiles = new LongAdder();
     private final LongAdder fetchedBytes = new LongAdder();
 
@@ -106,12 +109,15 @@ final class Exporter {
                 client.list(periodPath + "/archive/" + shard, "files").toList()) {
             String name = file.required("name").stringValue();
             String sha256 = file.required("sha256").stringValue();
-            if (folder.reuse(shard + "/" + name, sha256)) {
-                reusedFiles.increment();
-            } else {
-                byte[] content = download(shard, name, sha256);
-                fetchedBytes.add(content.length);
-                folder.add(shard + "/" + name, content);
+            // Shards that have inherited a file come to it at the same time.
+            synchronized (turns.computeIfAbsent(sha256, _ -> new Object())) {
+                if (folder.reuse(shard + "/" + name, sha256)) {
+                    reusedFiles.increment();
+                } else {
+                    byte[] content = download(shard, name, sha256);
+                    fetchedBytes.add(content.length);
+                    folder.add(shard + "/" + name, content);
+                }
             }
         }
         return shard;

@@ -3,6 +3,7 @@ package clickledger.cli.status;
 import clickledger.cli.api.Output;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -44,8 +45,10 @@ record StatusPrinter(
                         node.at("/avoided/detail").stringValue());
             }
         }
-        if (health.path("survives").isString()) {
-            output.line("%-11s %s", "survives", health.get("survives").stringValue());
+        for (String line : List.of("survives", "growth")) {
+            if (health.path(line).isString()) {
+                output.line("%-11s %s", line, health.get(line).stringValue());
+            }
         }
         JsonNode backup = health.path("backup");
         if (backup.isObject()) {

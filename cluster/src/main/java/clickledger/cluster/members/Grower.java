@@ -48,6 +48,7 @@ final class Grower {
     void lead(boolean leading) {
         term.end();
         running = false;
+        problem = null;
         if (leading) {
             term = new TermScope(context.loop());
             driver = new HandOverDriver(context, term);
@@ -66,7 +67,12 @@ final class Grower {
     }
 
     Growth.Hindrance hindrance() {
-        return new Growth.Hindrance(problem);
+        Roster roster = rosters.get();
+        Growth.Plan plan = roster.growthOrNone().plan();
+        return new Growth.Hindrance(
+                plan == null || roster.growthOrNone().hasFounded(plan.child())
+                        ? problem
+                        : plan.child() + " needs all of nodes " + roster.nodesOf(plan.child()) + " to start");
     }
 
     private boolean hasWork(Roster roster) {
@@ -107,13 +113,8 @@ final class Grower {
                     : CompletableFuture.completedFuture(Done.DONE);
         }
         if (!growth.hasFounded(plan.child())) {
-            if (wantsMore(roster)) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        plan.child() + " needs all of nodes " + roster.nodesOf(plan.child()) + " to start");
-            }
             // No fence is sent before the founders are logged, so the parent need not be asked.
-            return change(plan, Growth::calledOff);
+            return wantsMore(roster) ? CompletableFuture.completedFuture(Done.DONE) : change(plan, Growth::calledOff);
         }
         return driver.drive(plan, map, wantsMore(roster)).thenCompose(birth -> {
             birth.ifPresent(

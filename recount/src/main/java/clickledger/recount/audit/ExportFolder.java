@@ -17,8 +17,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class ExportFolder implements AutoCloseable {
     private final FileChannel lock;
     private final Scratch scratch;
     private final SortedMap<String, String> hashes = new ConcurrentSkipListMap<>();
+    private final Map<String, String> namesByHash = new ConcurrentHashMap<>();
     private final AtomicLong drafts = new AtomicLong();
 
     /**
@@ -63,10 +66,15 @@ public final class ExportFolder implements AutoCloseable {
         add(Export.SEAL, seal);
     }
 
-    /** Takes a sound copy of a file from an earlier run or from a neighbour, and says whether there was one. */
+    /** Takes a sound copy of a file from an earlier run, another shard's folder or a neighbour, and says whether there was one. */
     public boolean reuse(String name, String sha256) throws IOException {
         if (isSound(path(name), sha256)) {
-            hashes.put(name, sha256);
+            note(name, sha256);
+            return true;
+        }
+        String twin = namesByHash.get(sha256);
+        if (twin != null) {
+            install(link(path(twin)), name, sha256);
             return true;
         }
         for (Path neighbour : neighbours) {
@@ -160,7 +168,12 @@ public final class ExportFolder implements AutoCloseable {
         }
         Files.createDirectories(path(name).toAbsolutePath().getParent(), OWNER_ONLY);
         Files.move(draft, path(name), ATOMIC_MOVE);
+        note(name, sha256);
+    }
+
+    private void note(String name, String sha256) {
         hashes.put(name, sha256);
+        namesByHash.putIfAbsent(sha256, name);
     }
 
     private Path path(String name) throws IOException {

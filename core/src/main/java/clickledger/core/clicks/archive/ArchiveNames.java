@@ -7,6 +7,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +20,7 @@ public final class ArchiveNames {
     public static final String DAY_PREFIX = "manifest-";
     private static final int HASH_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("[a-z]+-click-\\d+-(\\d+)-[0-9a-f]+\\.parquet");
+    private static final Pattern STORER = Pattern.compile("[a-z_]+-click-(\\d{1,3})-[-0-9a-f]+\\.parquet");
 
     private ArchiveNames() {}
 
@@ -60,6 +62,12 @@ public final class ArchiveNames {
     /** A child has its ancestors' Parquet files under their own names. */
     public static boolean isStoredBy(ShardId shard, String name) {
         return name.contains("-" + shard + "-");
+    }
+
+    /** Empty for a file that is no Parquet file of the archive. */
+    public static Optional<ShardId> storerOf(String name) {
+        Matcher matcher = STORER.matcher(name);
+        return matcher.matches() ? Optional.of(ShardId.click(Integer.parseInt(matcher.group(1)))) : Optional.empty();
     }
 
     /** Empty for a file that is no Parquet file of the archive. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param measuredAt real time, by which the differences between two answers' totals become rates
  * @param survives in words, what may be destroyed once all replicas serve
+ * @param growth in words, how the click shards are growing, or that they should
  */
 public record Health(
         boolean healthy,
@@ -35,6 +36,7 @@ public record Health(
         Instant measuredAt,
         List<Diagnosis.Check> checks,
         @Nullable String survives,
+        @Nullable String growth,
         List<NodeHealth> nodes,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
@@ -171,6 +173,7 @@ public record Health(
                 measuredAt,
                 checks,
                 survives(survey.progress()),
+                GrowthAdvice.of(survey),
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),

@@ -55,10 +55,10 @@ public record Survey(Progress progress, Details details) {
     /**
      * What each click shard and node says of itself.
      *
-     * @param replicas how many each shard ought to have
+     * @param roster null if the control shard didn't answer
      */
     public record Details(
-            @Nullable Integer replicas,
+            @Nullable Roster roster,
             Map<ShardId, ClickShardStatus> clicks,
             Map<Integer, HostReport> hosts,
             Map<Integer, GatewayReport> gateways,
@@ -68,6 +68,12 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, Doubts.Report> doubts,
             Map<Integer, ContinuousBackup.Report> backups,
             Map<Integer, OffloadService.Report> offloads) {
+
+        /** How many each shard ought to have. */
+        @Nullable
+        Integer replicas() {
+            return roster == null ? null : roster.replicas();
+        }
 
         List<SideDisks.Space> sideDisksOf(int node) {
             SideDisks.Report report = sideDisks.get(node);
@@ -101,7 +107,6 @@ public record Survey(Progress progress, Details details) {
         List<Integer> ids =
                 node.nodes().get().stream().map(view -> view.member().id()).toList();
         var roster = ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()));
-        var replicas = roster.thenApply(known -> known.map(Roster::replicas));
         var clicks = fromEach(node.shardMap().clickShards(), shard -> ask(node, shard, new ReadClickStatus()));
         var hosts = fromNodes(node, ids, new HostReport.Read());
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
@@ -116,9 +121,9 @@ public record Survey(Progress progress, Details details) {
         var offloads = fromNodes(
                 node, node.allows(FormatGate.OFFLOAD) ? ids : List.of(node.self()), new OffloadService.Read());
         return CompletableFuture.allOf(
-                        offloads, backups, doubts, setAside, replicas, clicks, hosts, gateways, certificates, sideDisks)
+                        offloads, backups, doubts, setAside, roster, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
-                        replicas.join().orElse(null),
+                        roster.join().orElse(null),
                         clicks.join(),
                         hosts.join(),
                         gateways.join(),

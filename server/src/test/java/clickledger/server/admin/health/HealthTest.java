@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.members.Roster;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
 import clickledger.cluster.net.ReplicaReport;
@@ -78,7 +79,15 @@ class HealthTest {
                 new Survey(
                         progress,
                         new Survey.Details(
-                                replicas, clicks, hosts, gateways, sideDisks, setAside, Map.of(), doubts, Map.of(),
+                                replicas == null ? null : Roster.forNewNode(replicas, List.of()),
+                                clicks,
+                                hosts,
+                                gateways,
+                                sideDisks,
+                                setAside,
+                                Map.of(),
+                                doubts,
+                                Map.of(),
                                 Map.of())),
                 Upgrade.of(List.of(), Map.of()),
                 1);

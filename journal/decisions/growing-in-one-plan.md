@@ -1,0 +1,41 @@
+# A cluster grows in one plan
+
+## The problem
+
+With the [hand-over](hand-over.md) alone, going from three nodes to thirty took 27 `nodes add`, each with a plan of its own. Those moved the old click replicas to new nodes, and `nodes shards` then
+copied the same files back for their children. A child was founded and warmed only in its turn, so 27 copies of a shard's archive ran one after another. A node could get children of all three old shards, and so the whole cluster's past.
+The backup held each old file ten times.
+
+## The choices
+
+Only the chosen ones were built.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How is a range divided? | The parent gives each child its final share, a tenth at a time | Halving. Most children then have a parent that doesn't exist yet, and can't copy early. An id also pauses up to four times |
+| Where are the later plans kept? | Nowhere. They are a forecast from the map and the wanted number, and one plan at a time is logged | A list of plans. Each would need calling off in its parent's log. No rule of the model changed this way |
+| Where does a child go? | Zones, then room, then even click replicas, then with its siblings, whose files it links | Evenness alone, by which a new node copies up to three old shards and not one |
+| What if a warmed child gets another parent? | A mark on disk names the parent, and the files go when it changes. A fence pins it | Fixing the parent at founding, which leaves uneven ranges after a change of mind. No mark: two parents give one name to different locators, and after a restart a file is trusted by its size |
+| Who leads? | Each node works out the same even matching of shards to voters | Single moves that narrow a gap. A node with two leads may share no shard with the one that has none |
+| A plan is called off | The child deletes its files and fingerprints. Its empty group stays | Deleting the group. Nodes that were down would keep the old one, which could elect a leader beside a new group of that name, and both could open |
+| Inherited files in a backup | Each archive file lies in its storer's folder. None is ever pruned, so nothing counts references | One copy for each shard |
+| Memory | Each second, a node divides it among the click replicas that it runs. A table over its new budget spills at its next checkpoint | Restarts |
+| Ledger shards | A setting of their own. Twelve are advised, which spread evenly over 3, 4, 6 and 12 nodes | One a node, since none can be added. An earlier, thin profile gave 0.25 µs an attempt, by which each of three would need a whole core at 12.5 million/s. That limit is an estimate, and was not measured |
+
+**Fingerprints outside a shard's range are not dropped.** A locator holds a keyed hash and no key, so filtering means reading a day's ids from the archive. Both shards also mend all ids of their histories. They expire after a day, and the budget holds meanwhile.
+
+## What it gave
+
+One run each, with three replicas, twelve ledger shards and one `nodes add --shards`. Both were exact, and ended with one click lead on each node.
+
+| | 3 to 12 processes on ten shared cores, 50,000/s | 3 to 30 machines, 250,000/s |
+|---|---|---|
+| Until all is in place | 37 s | 135 s |
+| From a fence to the opening | 179 to 511 ms | 105 to 827 ms |
+| Confirmation's p99 meanwhile | 417 to 695 ms in each 5 s of hand-overs, and 1.9 s while nine JVMs started on those cores | 280 ms |
+
+**The aim of 100 ms is missed.** Nearly every request of 100 clicks has an id in the range that pauses. The first openings were the slowest, probably because a cold JVM becomes the leader.
+
+## What it uncovered
+
+A recorded run from 3 to 12 nodes, with a kill, a lost disk, a partition, a pause and a day's cut, broke one check: on the manual clock, two rows behind a fence were stamped 1 ms ahead of the cluster's time. That is still open, so the run is not yet a test.
