@@ -36,8 +36,8 @@ public final class SharedBuffer {
                 : otherwise.ioBuffer(bytes);
     }
 
-    /** Has the channel read into it. Its handlers must copy what they keep, which TLS does not. */
-    public void serveReadsOf(Channel channel) {
+    /** Has the channel read into the buffer of whichever loop it is on. Its handlers must copy what they keep, which TLS does not. */
+    public static void serveReadsOf(Channel channel) {
         channel.config().setRecvByteBufAllocator(new DefaultMaxMessagesRecvByteBufAllocator(MAX_READS_A_TURN) {
             @Override
             public ExtendedHandle newHandle() {
@@ -49,7 +49,7 @@ public final class SharedBuffer {
 
                     @Override
                     public ByteBuf allocate(ByteBufAllocator allocator) {
-                        return take(allocator, BYTES);
+                        return ((SocketLoop) channel.eventLoop()).readBuffer().take(allocator, BYTES);
                     }
                 };
             }

@@ -5,7 +5,6 @@ import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.SharedBuffer;
-import clickledger.cluster.machine.SocketLoop;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -158,7 +157,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
     static void beginPipeline(Channel channel, @Nullable SslContext tls) {
         if (tls == null) {
-            ((SocketLoop) channel.eventLoop()).readBuffer().serveReadsOf(channel);
+            SharedBuffer.serveReadsOf(channel);
         } else {
             channel.config()
                     .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, SharedBuffer.BYTES));

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.cluster.machine.SharedBuffer;
+import clickledger.cluster.machine.SocketLoop;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -162,6 +166,27 @@ class LinkTest {
             assertThat(CompletableFuture.allOf(calls)).succeedsWithin(PATIENCE);
             assertThat(onBulkThread).isEqualTo(numbers);
         }
+    }
+
+    /** Two loops that read into one buffer damage each other's messages. */
+    @Test
+    void aMovedConnectionReadsIntoItsNewLoopsBuffer() {
+        SharedBuffer own = ((SocketLoop) machine.bulkThread()).readBuffer();
+        ByteBuf shared = own.take(ByteBufAllocator.DEFAULT, 1);
+        shared.release();
+        List<Boolean> wasInUse = new CopyOnWriteArrayList<>();
+        callee.serve(Load.class, (_, _) -> {
+            wasInUse.add(shared.refCnt() > 1);
+            return CompletableFuture.completedFuture(Done.DONE);
+        });
+        Link link = link(Runnable::run);
+
+        for (int number = 0; number < 2; number++) {
+            assertThat(link.call(new Load(number, new byte[0]), PATIENCE.toMillis()))
+                    .succeedsWithin(PATIENCE);
+        }
+
+        assertThat(wasInUse).endsWith(true);
     }
 
     @Test

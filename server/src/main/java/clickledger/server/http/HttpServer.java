@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.SharedBuffer;
 import clickledger.cluster.machine.SocketLoop;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -169,7 +170,7 @@ public final class HttpServer implements AutoCloseable {
         connections.add(channel);
         NetworkLoop loop = (NetworkLoop) channel.eventLoop();
         if (tls == null) {
-            loop.readBuffer().serveReadsOf(channel);
+            SharedBuffer.serveReadsOf(channel);
         } else {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
