@@ -155,6 +155,7 @@ final class DutyKeeper {
             elected();
             askFollowers(member.leadership(), voters, reports);
         }
+        demand.setAvoided(isAvoided(services.self()));
         demand.look(others(voters, reports), RaftHost.CHECK_MS);
         Optional<String> stuck = whyStuck();
         stuck.ifPresent(_ -> demand.failedToStore());

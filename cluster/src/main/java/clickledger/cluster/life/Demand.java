@@ -32,6 +32,8 @@ public final class Demand {
     }
 
     private boolean computes = true;
+    private boolean isAvoided;
+    private boolean hasFailedToStore;
     private long askedForMs;
     private long patienceMs = FIRST_SPARE_MS;
     private long spareMs;
@@ -62,6 +64,12 @@ public final class Demand {
     public void failedToStore() {
         need();
         patienceMs = LONGEST_SPARE_MS;
+        hasFailedToStore = true;
+    }
+
+    /** An avoided node is short of something, and is the last to be needed again. So its wait doesn't grow. */
+    public void setAvoided(boolean avoided) {
+        isAvoided = avoided;
     }
 
     /** {@code sinceMs} is the usual time between two looks. */
@@ -71,7 +79,9 @@ public final class Demand {
         unreadyMs = others == Others.TOO_FEW || others == Others.ENOUGH_ONCE_WARM ? unreadyMs + sinceMs : 0;
         if (computes) {
             spareMs = others == Others.ENOUGH ? spareMs + sinceMs : 0;
-            computes = spareMs < patienceMs || askedForMs > 0;
+            long waitMs = isAvoided && !hasFailedToStore ? Math.min(patienceMs, SPARE_MS) : patienceMs;
+            computes = spareMs < waitMs || askedForMs > 0;
+            hasFailedToStore &= computes;
         } else if (shortMs >= SHORT_MS || unreadyMs >= SLOW_WARMING_MS) {
             need();
         } else {

@@ -53,6 +53,28 @@ class DemandTest {
         assertThat(msUntilChange(Others.ENOUGH)).isEqualTo(Demand.SPARE_MS);
     }
 
+    @Test
+    void onAnAvoidedNodeItStoresSoonHoweverOftenItWasNeeded() {
+        for (int i = 0; i < 5; i++) {
+            msUntilChange(Others.ENOUGH);
+            demand.need();
+        }
+        demand.setAvoided(true);
+
+        assertThat(msUntilChange(Others.BARELY_ENOUGH)).isEqualTo(HOUR_MS);
+        assertThat(msUntilChange(Others.ENOUGH)).isEqualTo(Demand.SPARE_MS);
+    }
+
+    @Test
+    void oneThatCouldNotStoreComputesForLongEvenOnAnAvoidedNode() {
+        demand.setAvoided(true);
+        demand.failedToStore();
+        assertThat(msUntilChange(Others.ENOUGH)).isEqualTo(Demand.LONGEST_SPARE_MS);
+
+        demand.need();
+        assertThat(msUntilChange(Others.ENOUGH)).isEqualTo(Demand.SPARE_MS);
+    }
+
     private void look(Others others, long forMs) {
         for (long ms = 0; ms < forMs; ms += LOOK_MS) {
             demand.look(others, LOOK_MS);
