@@ -42,6 +42,7 @@ final class ConnectionPool {
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
     private int opening;
+    private volatile boolean hasQueue;
     private volatile long heardNs = System.nanoTime();
     private volatile long partingUntilNs = heardNs;
 
@@ -72,6 +73,11 @@ final class ConnectionPool {
     /** When any bytes last came, also those of an answer that is not whole yet. */
     long heardNs() {
         return heardNs;
+    }
+
+    /** Whether requests wait for a connection. */
+    boolean hasQueue() {
+        return hasQueue;
     }
 
     /** Whether the node has just ended a connection with its answer, as it does while it stops. */
@@ -122,6 +128,7 @@ final class ConnectionPool {
                 }
             }
         }
+        hasQueue = !waiting.isEmpty();
     }
 
     private boolean mayOpen(int limit) {
@@ -132,6 +139,7 @@ final class ConnectionPool {
         while (!waiting.isEmpty()) {
             waiting.remove().answer.completeExceptionally(failure);
         }
+        hasQueue = false;
     }
 
     private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {

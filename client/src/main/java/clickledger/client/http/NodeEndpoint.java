@@ -94,6 +94,15 @@ final class NodeEndpoint {
         return healthy && advised && !lateness.isSlow() && !seemsGone(SILENCE_NS);
     }
 
+    boolean hasQueue() {
+        for (ConnectionPool pool : pools) {
+            if (pool.hasQueue()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void advise(boolean toUse) {
         advised = toUse;
     }
