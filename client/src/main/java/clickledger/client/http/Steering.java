@@ -127,7 +127,8 @@ final class Steering {
         List<NodeEndpoint> nodes = way.kind() == Way.Kind.GIVEN_NODE ? given : now.all;
         NodeEndpoint chosen = now.routes.areKnown() ? nextThat(nodes, NodeEndpoint::isGood) : null;
         if (chosen == null) {
-            // A slow node's even share may be more than its connections can carry, and its queue would grow without end.
+            // A slow node's even share may be more than its connections can carry, and its queue would grow without
+            // end.
             chosen = nextThat(nodes, node -> node.healthy() && !node.hasQueue());
         }
         if (chosen == null) {
