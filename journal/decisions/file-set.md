@@ -28,7 +28,7 @@ The host could do neither without calling back into the replica at each step.
 
 `BlobStore` has only what a bucket offers. Its calls block, though the rest of the package uses futures: the backup, the restore and the mover are plain loops on threads of their own.
 There is one implementation, over `Disk`, and no simulated twin, so the simulation's faults hit the code that ships. Cold files are still read, and deleted, through their links. Every
-existing cold folder has them, the release before needs them, and DuckDB needs a path. A bucket will need a cache in their place, and a conditional write for snapshots.
+existing cold folder has them, the release before needs them, and DuckDB needs a path. [Buckets](offloading.md) have a cache in their place.
 
 ## No strong hash in a file's reference
 

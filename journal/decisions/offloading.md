@@ -29,3 +29,27 @@ Offloading deletes the replicas' copies of data that can't be made again. So the
 | A control shard that is put back | Nodes keep the later fact (6). The leader finds the objects there, reads them back, and logs it again |
 | A child's inherited files | An archive file's key doesn't name its holder, and the fact is one period for all click shards. The leader finds children by the births in their parents' checkpoints, and not by the map |
 | A backup during an offload | Its snapshot has the fact from before its other checkpoints. A replica gives it a file that has left since, from a bucket |
+
+## The options
+
+These were weighed by estimate. Only the chosen ones were built.
+
+| question | chosen | the others |
+|---|---|---|
+| Where is the fact? | In the control shard: one period, and a publish for each ledger shard | In each shard's log, it would reach a replica with its checkpoint. But seeds, storing replicas and digests would all have changed, and a child would have needed entries of its own. A list of files would be some MB in each control checkpoint |
+| One store for backups and old days? | No | It saves an upload. But a backup's prefix is pruned and belongs to one cluster, while old days must outlive both |
+| What is cached? | Pieces of 1 MiB, each with its hash, and whole files only for DuckDB | A run can have 800 MB, of which a count reads a few pages. Ranges checked by the files' own CRCs could not tell which bucket had lied |
+| Which runs go? | Those that no merge can take | With all old ones, a merge could wait for a bucket, and the fact would be a list. The price: a small cluster's ledger stays on its nodes for long |
+| How is a bucket known? | By its address and a mark | An id inside the bucket is copied with it, so half a copy would pass for whole |
+| How old? | 64 sealed days | With 190, no seal would ever read a bucket, but the nodes' disks would be three times as large |
+
+## What the tests found
+
+- **A short log is replayed.** We took it that a rebuilt node copies a checkpoint. In a small cluster it replays the log from its start, and asks for files that no replica has any more.
+  So a node now gives an offloaded file from the buckets to any peer that asks. That also replaced a rule for backups that are overtaken by an offload.
+- **One file, two days.** A recount's evidence can be logged twice. The replica deleted it for the first day, and repaired it for the second, for ever. It now goes with the second.
+
+## The race in the cold folder
+
+A move checked that a file was there, and then renamed a link over it. A copy could have put another file under that name during the move. Buckets need no links, but `cold.dir` stays.
+So renames and deletions now take a lock on the path, and the move goes on only if the path still has the very file that it read.

@@ -24,6 +24,7 @@ record AgedBench(Clusters clusters, LoadOptions load, Output output) {
     static final int CHECKED_ADVERTISERS = 2000;
 
     private static final int YOUNG_DAYS = 3;
+    private static final int YOUNG_DAYS_WITH_BUCKETS = 400;
     private static final int STARTS = 3;
     private static final int WARM_UP_SEALS = 2;
     private static final int SEALS = 5;
@@ -37,13 +38,14 @@ record AgedBench(Clusters clusters, LoadOptions load, Output output) {
     record Result(int youngDays, int oldDays, Map<String, Double> young, Map<String, Double> old) {}
 
     /** Fails if an answer is wrong. */
-    void run(int oldDays) throws IOException {
+    void run(int oldDays, boolean offloads) throws IOException {
+ int youngDays = offloads ? YOUNG_DAYS_WITH_BUCKETS : YOUNG_DAYS;
         Map<String, Double> young;
-        try (AgedCluster aged = fabricate(YOUNG_DAYS)) {
-            young = measure(aged);
+        try (AgedCluster aged = fabricate(youngDays)) {
+            young = offloads ? new AgedRebuild(aged).measure() : measure(aged);
         }
         try (AgedCluster aged = fabricate(oldDays)) {
-            report(new Result(YOUNG_DAYS, oldDays, young, measure(aged)));
+            report(new Result(youngDays, oldDays, young, offloads ? new AgedRebuild(aged).measure() : measure(aged)));
             output.progress("deleting %s", aged.cluster.directory());
         }
     }

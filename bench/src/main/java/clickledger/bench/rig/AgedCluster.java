@@ -1,5 +1,7 @@
 package clickledger.bench.rig;
 
+import clickledger.cluster.files.offload.OffloadStore;
+import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
 import clickledger.bench.rig.past.Step;
@@ -30,6 +32,7 @@ final class AgedCluster implements AutoCloseable {
 
     final ScratchCluster scratch;
     final LocalCluster cluster;
+    final Launch launch;
     final Past past;
     final Path backups;
     final ClusterOptions address;
@@ -43,10 +46,12 @@ final class AgedCluster implements AutoCloseable {
         all.put(Setting.SHARDS.name(), "1");
         Instant created = END.minus(Duration.ofDays(days));
         scratch = new ScratchCluster(place, false, new LocalCluster.Shape(nodes, created, all), launch);
+        this.launch = launch;
         cluster = scratch.cluster();
         past = new Past(cluster.node(1).config().spec(), days, Past.FULL_SEGMENTS_PER_DAY, Past.FULL_REAL_DAYS);
         backups = cluster.directory().resolve("backups");
-        List<Step> steps = new ArrayList<>(List.of(this::backUpStandIns));
+        OffloadStores buckets = OffloadStores.of(cluster.node(1).config().settings());
+        List<Step> steps = new ArrayList<>(List.of(buckets.each().isEmpty() ? this::backUpStandIns : () -> markAsFull(buckets)));
         cluster.nodes().forEach(node -> steps.add(() -> Fabricator.seed(past, node.config())));
         Step.runSideBySide(steps);
         Processes.syncFileSystem(cluster.directory());
@@ -65,6 +70,13 @@ final class AgedCluster implements AutoCloseable {
         }
         Step.runSideBySide(steps);
         scratch.close();
+    }
+
+    private static void markAsFull(OffloadStores buckets) throws IOException {
+        for (OffloadStore bucket : buckets.each()) {
+            bucket.mark();
+            bucket.disconnect();
+        }
     }
 
     private void backUpStandIns() throws IOException {

@@ -1,5 +1,7 @@
 package clickledger.bench.rig;
 
+import clickledger.client.ApiException;
+import java.time.Duration;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
@@ -46,6 +48,12 @@ record AgedReads(ClickLedgerClient client, Past past) {
                             .toList();
                     require(found.equals(expected) && sum(windows, "clicks") == clicks, "a page of counts is wrong");
                 });
+    }
+
+    /** Offloaded runs may take longer to fetch than one read may wait. */
+    boolean answersAllDays() {
+        long dayMs = Duration.ofDays(1).toMillis();
+try { client.get(ADVERTISER + "/counts?step=day&from=" + past.stampMs(0) / dayMs * dayMs + "&to=" + (past.endMs() / dayMs + 1) * dayMs); return true; } catch (ApiException e) { if (e.status() / 100 == 4) { throw e; } return false; }
     }
 
     /** All of the past must be sealed, and nothing after it. */

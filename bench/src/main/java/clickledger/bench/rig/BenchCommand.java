@@ -1,5 +1,6 @@
 package clickledger.bench.rig;
 
+import clickledger.cluster.config.Setting;
 import clickledger.bench.run.LoadReport;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.Main;
@@ -174,7 +175,7 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
                         age -> new AgedCluster(age, nodes, creation.settings, scratchOptions.place, launch()),
                         load,
                         output)
-                .run(days);
+                .run(days, creation.settings.containsKey(Setting.OFFLOAD_URL.name()));
     }
 
     /** The nodes take their heaps at once, as on machines of their own. */

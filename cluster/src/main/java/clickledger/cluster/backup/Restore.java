@@ -1,5 +1,15 @@
 package clickledger.cluster.backup;
 
+import clickledger.core.io.CheckpointPart;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -39,6 +49,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way into a new cluster. */
 public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
+    /** A bucket gives each download only a fraction of a network's speed. */
+    private static final int FILES_AT_ONCE = 16;
+
+    /** Says no if the backup has lost the file. */
+    private interface Copy {
+        boolean make(NamedFile named) throws IOException;
+    }
+
+    private interface Arrival {
+        void take(NamedFile named, boolean copied) throws IOException;
+    }
+
     /** Takes each file as soon as it is in its shard's store. */
     interface Placing {
         /** The checkpoint has {@code listed}, which is the file itself or the part that names it. */
@@ -181,19 +203,19 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         DataFolder.take(config, data -> {
                     Seeding seeding = new Seeding(config, data);
                     try (ColdSeeding cold = new ColdSeeding(seeding, snapshot)) {
-                        seed(seeding, diskId, cold, lost);
+                        seed(seeding, diskId, cold, lost, FILES_AT_ONCE);
                         cold.dropEarlierLinks();
                     }
                 })
                 .close();
     }
 
-    /** Leaves every file on the given disk. */
+    /** Leaves every file on the given disk, and uses no other thread. */
     public void seed(Seeding seeding) throws IOException {
-        seed(seeding, 0, (_, _, _) -> {}, new LostFiles());
+        seed(seeding, 0, (_, _, _) -> {}, new LostFiles(), 1);
     }
 
-    private void seed(Seeding seeding, long diskId, Placing placing, LostFiles lost) throws IOException {
+    private void seed(Seeding seeding, long diskId, Placing placing, LostFiles lost, int atOnce) throws IOException {
         if (seeding.replacesRestore(diskId)) {
             check(seeding.shards());
         }
@@ -205,24 +227,51 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);
             try (Disk.Store store = seeding.openStore(shard)) {
-                Deque<NamedFile> due = new ArrayDeque<>();
-                checkpoint.files().forEach(listed -> due.add(new NamedFile(listed, listed)));
-                while (!due.isEmpty()) {
-                    NamedFile next = due.removeFirst();
-                    if (next.isIn(offloaded, shard)) {
-                        continue;
+                Copy copy = named -> copy(backedUp, named.file(), store, sealed.contains(shard, named) || ClickShard.canRebuild(named.file()));
+                List<FileRef> parts = new ArrayList<>();
+                Arrival arrival = (named, copied) -> {
+                    if (!copied) {
+                        lost.add(shard, named.file());
+                        return;
                     }
-                    FileRef file = next.file();
-                    if (copy(backedUp, file, store, sealed.contains(shard, next) || ClickShard.canRebuild(file))) {
-                        placing.place(shard, next.listed(), file);
-                        backedUp.namedBy(file).reversed().forEach(named -> due.addFirst(new NamedFile(named, file)));
-                    } else {
-                        lost.add(shard, file);
+                    placing.place(shard, named.listed(), named.file());
+                    if (CheckpointPart.isPart(named.file()) && !offloaded.covers(shard, named.file())) {
+                        parts.add(named.file());
                     }
+                };
+                copyAll(checkpoint.files().stream().map(listed -> new NamedFile(listed, listed)).filter(named -> !named.isIn(offloaded, shard)), atOnce, copy, arrival);
+                for (FileRef part : parts) {
+                    copyAll(backedUp.namedBy(part).stream().map(file -> new NamedFile(file, part)), atOnce, copy, arrival);
                 }
             }
             seeding.install(
                     shard, shard.equals(ShardId.CONTROL) ? controlState() : checkpoint.state(), checkpoint.files());
+        }
+    }
+
+    /** The arrivals come in order, on the caller's thread. No copy outlives the call. */
+    private static void copyAll(Stream<NamedFile> files, int atOnce, Copy copy, Arrival arrival) throws IOException {
+        Deque<Map.Entry<NamedFile, FutureTask<Boolean>>> running = new ArrayDeque<>();
+        try (ExecutorService threads = Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().name("restore-", 0).factory())) {
+            Executor executor = atOnce == 1 ? Runnable::run : threads;
+            for (Iterator<NamedFile> due = files.iterator(); due.hasNext() || !running.isEmpty(); ) {
+                if (due.hasNext() && running.size() < atOnce) {
+                    NamedFile next = due.next();
+                    running.add(Map.entry(next, new FutureTask<>(() -> copy.make(next))));
+                    executor.execute(running.getLast().getValue());
+                } else {
+                    var oldest = running.removeFirst();
+                    arrival.take(oldest.getKey(), oldest.getValue().get());
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException failure) {
+                throw failure;
+            }
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
         }
     }
 

@@ -114,6 +114,7 @@ public final class OffloadService implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        tier.stores().each().forEach(OffloadStore::disconnect);
     }
 
     private Report report() {

@@ -46,6 +46,9 @@ public final class Offloader {
     private final BucketScrub scrub;
     private boolean seenApart;
 
+    /** A ledger's checkpoints are large, so once they have no run that is due, they are left alone until the next day is. */
+    private int noRunsThrough = -1;
+
     /** The {@code nonce} is a random number. */
     public Offloader(
             BackupSource cluster,
@@ -80,7 +83,7 @@ public final class Offloader {
                         cluster.spec().calendar().firstUncutPeriod(nowMs() - hotMs),
                         control.ask(new GetNextSeal()).period() - DAYS_KEPT)
                 - 1;
-        if (due < cluster.spec().firstPeriod()) {
+        if (due < cluster.spec().firstPeriod() || (due == noRunsThrough && due <= state.throughPeriod())) {
             return false;
         }
         return change(state, due > state.throughPeriod() ? offloadDay(state, due) : offloadRuns(state, due));
@@ -178,6 +181,7 @@ public final class Offloader {
                         RunNames.lastPublishOf(runs.getLast().name()).orElseThrow());
             }
         }
+        noRunsThrough = next.equals(state) ? due : -1;
         return next;
     }
 

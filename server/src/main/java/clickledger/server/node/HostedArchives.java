@@ -1,5 +1,8 @@
 package clickledger.server.node;
 
+import clickledger.core.io.FileRef;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import clickledger.cluster.files.offload.OffloadReader;
 import clickledger.cluster.host.RaftHost;
 import clickledger.core.clicks.archive.ArchiveManifest;
@@ -24,18 +27,22 @@ record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implem
 
     @Override
     public Path fileToRead(ShardId shard, String name) {
-        return host.offloaded(shard, name)
+        return onlyInBuckets(shard, name)
                 .map(file -> dataDir.resolve(buckets.whole(shard, file)))
                 .orElseGet(() -> file(shard, name));
     }
 
     @Override
     public Optional<byte[]> offloadedPiece(ShardId shard, String name, long offset, int maxBytes) {
-        return host.offloaded(shard, name).map(file -> buckets.read(shard, file, offset, maxBytes));
+        return onlyInBuckets(shard, name).map(file -> buckets.read(shard, file, offset, maxBytes));
     }
 
     @Override
     public void reportDamage(ShardId shard, String name) {
         host.reportDamage(shard, name);
+    }
+
+    private Optional<FileRef> onlyInBuckets(ShardId shard, String name) {
+        return Files.exists(file(shard, name), LinkOption.NOFOLLOW_LINKS) ? Optional.empty() : host.offloaded(shard, name);
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.bench.rig.past;
 
+import clickledger.core.offload.OffloadKeeper;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
@@ -56,7 +58,7 @@ final class BilledDays {
         control = new OfflineReplica(ShardId.CONTROL, spec, controlFiles, ControlReplica::new);
     }
 
-    Result write(int coldDays) {
+    Result write(int coldDays, Offloaded offloaded) {
         ledger.lead();
         for (int day = 0; day < past.days(); day++) {
             for (int run = 0; run < RUNS_PER_DAY; run++) {
@@ -68,6 +70,9 @@ final class BilledDays {
             }
         }
         control.apply(new ControlContext.Entry("clock", new ClusterClock.Time(past.endMs())));
+        if (!offloaded.isEmpty()) {
+            control.apply(new ControlContext.Entry(OffloadKeeper.NAME, new Offloaded.Change(Offloaded.NONE, offloaded)));
+        }
         return new Result(
                 ledger.checkpoint(),
                 control.checkpoint(),

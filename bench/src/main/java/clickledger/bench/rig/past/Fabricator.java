@@ -1,5 +1,8 @@
 package clickledger.bench.rig.past;
 
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.cluster.files.offload.OffloadTier;
+import clickledger.core.offload.Offloaded;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
@@ -38,12 +41,18 @@ public final class Fabricator {
     private final Seeding seeding;
     private final int coldDays;
 
+    /** With buckets, the stand-ins count as offloaded, though no bucket gets them. */
+    private final Offloaded offloaded;
+
     private Fabricator(Past past, NodeConfig config) {
         this.past = past;
         this.config = config;
         seeding = new Seeding(config);
         coldDays = (int)
                 (past.days() - config.settings().get(Setting.RETENTION_HOT).toDays());
+        List<String> buckets = OffloadStores.of(config.settings()).addresses();
+        offloaded = buckets.isEmpty() ? Offloaded.NONE : Offloaded.NONE.withDaysThrough(past.period(past.firstRealDay() - 1))
+            .with(buckets, new Offloaded.Scrub(buckets, "", past.endMs(), List.of()));
     }
 
     public static void seed(Past past, NodeConfig config) throws IOException {
@@ -62,6 +71,7 @@ public final class Fabricator {
 
     private void seed() throws IOException {
         seeding.begin(0);
+        OffloadTier.seed(seeding.data(), offloaded);
         PlainFolder clicks = new PlainFolder(Files.createDirectories(seeding.filesFolder(CLICKS)));
         Path cold = coldFolder(CLICKS);
         StandIns standIns = new StandIns(past);
@@ -69,7 +79,7 @@ public final class Fabricator {
                 THREADS, Thread.ofPlatform().name("fabricate-", 0).factory())) {
             var real = CompletableFuture.supplyAsync(() -> new RealDays(past, clicks).write(), pool);
             var earlier = CompletableFuture.supplyAsync(() -> standIns.writeManifests(clicks), pool);
-            Step.runSideBySide(List.of(
+            Step.runSideBySide(!offloaded.isEmpty() ? List.of(this::bill) : List.of(
                     () -> standIns.linkHot(clicks.directory(), cold, coldDays),
                     () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdLinks.coldName(file))),
                     this::bill));
@@ -105,7 +115,7 @@ public final class Fabricator {
                         past,
                         new PlainFolder(hot),
                         new PlainFolder(Files.createDirectories(seeding.filesFolder(ShardId.CONTROL))))
-                .write(coldDays);
+                .write(coldDays, offloaded);
         Checkpoint ledger = billed.ledger();
         Path cold = coldFolder(LEDGER);
         for (FileRef file : billed.cold()) {

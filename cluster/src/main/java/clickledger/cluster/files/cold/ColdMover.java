@@ -156,8 +156,10 @@ final class ColdMover {
 
     /** Files move in order, so the oldest link shows whether {@code cold.dir} has changed. Any file may be lost, or back after a repair. */
     private boolean beginsElsewhere(ShardId shard, int throughPeriod) throws IOException {
+        boolean hasOldFiles = false;
         for (int period = firstPeriod; period <= throughPeriod; period++) {
             for (FileRef file : filesOfDay(shard, ArchiveNames.ofDay(period))) {
+ hasOldFiles = true;
                 Path path = host.file(shard, file.name());
                 if (Files.isSymbolicLink(path)) {
                     boolean elsewhere = ColdFolder.isElsewhere(path, coldDirOf(shard));
@@ -166,6 +168,8 @@ final class ColdMover {
                 }
             }
         }
+        // They may all be offloaded, and then no link will ever show.
+        if (hasOldFiles) { begun.add(shard); }
         return false;
     }
 

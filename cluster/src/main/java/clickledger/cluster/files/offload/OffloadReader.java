@@ -54,8 +54,6 @@ public final class OffloadReader {
     private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
     private final AtomicInteger keptHashes = new AtomicInteger();
 
-    /** The bucket that gave the last answer is asked first. */
-    private volatile int preferred;
 
     public OffloadReader(OffloadStores stores, Disk disk, long cacheBytes, LongPredicate canSpare, Executor threads) {
         this.stores = stores;
@@ -74,14 +72,13 @@ public final class OffloadReader {
             int step = Math.min(length - done, Receipt.PIECE_BYTES - inPiece);
             String entry = number + "-" + shard + "-" + HexFormat.of().toHexDigits(file.crc32c()) + "-" + file.name();
             try {
-                if (cache.read(entry, inPiece, into, offset + done, step)) {
-                    done += step;
-                } else {
+                if (!cache.read(entry, inPiece, into, offset + done, step)) {
                     fetch(entry, shard, file, (store, receipt) -> {
                         byte[] piece = store.piece(shard, receipt, number);
                         cache.add(entry, piece.length, out -> out.write(piece));
                     });
-                }
+ if (!cache.read(entry, inPiece, into, offset + done, step)) { throw unavailable(file, "the cache could not keep it"); } }
+ done += step;
             } catch (IOException e) {
                 throw unavailable(file, String.valueOf(e.getMessage()));
             }
@@ -120,9 +117,8 @@ public final class OffloadReader {
         return Done.DONE;
     }
 
-    /** Once both buckets answer, it mends the copies that reads have found bad, and goes back to the first. One call at a time. */
+    /** Once both buckets answer, it mends the copies that reads have found bad. One call at a time. */
     public void mendDoubted() throws IOException {
-        preferred = 0;
         List<Doubted> due = new ArrayList<>(doubted);
         for (Doubted next : due) {
             if (stores.mend(next.shard(), next.file())) {
@@ -198,12 +194,11 @@ public final class OffloadReader {
 
     private void fetchFromEither(ShardId shard, FileRef file, Fetch fetch) {
         List<String> failures = new ArrayList<>();
-        for (OffloadStore store : preferred == 0 ? stores.each() : stores.each().reversed()) {
+        for (OffloadStore store : stores.soundestFirst()) {
             try {
                 fetch.from(store, receipt(store, shard, file));
-                preferred = stores.each().indexOf(store);
                 return;
-            } catch (IOException | UncheckedIOException | DamagedFileException e) {
+            } catch (IOException | RuntimeException e) {
                 failures.add(String.valueOf(e.getMessage()));
                 if (e instanceof DamagedFileException) {
                     doubt(shard, file);

@@ -1,5 +1,6 @@
 package clickledger.cluster.files.offload;
 
+import java.time.Duration;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.machine.UnreadableException;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class OffloadStore {
     private static final String MARK = "clickledger-offload";
     private static final int FORMAT = 1;
+    private static final Duration AILING_AFTER = Duration.ofSeconds(1);
 
     public interface Opener {
         BlobStore open() throws IOException;
@@ -32,7 +34,8 @@ public final class OffloadStore {
 
     private final String address;
     private final Opener opener;
-    private volatile @Nullable BlobStore opened;
+    private @Nullable BlobStore opened;
+    private volatile @Nullable Long unansweredSinceNs;
 
     public OffloadStore(String address, Opener opener) {
         this.address = address;
@@ -45,11 +48,28 @@ public final class OffloadStore {
 
     /** Whether it has been {@link #mark marked}, and not emptied since. After a failure the credentials are read anew. */
     public boolean isMarked() throws IOException {
+        if (unansweredSinceNs == null) { unansweredSinceNs = System.nanoTime(); }
         try {
-            return blobs().get(MARK).isPresent();
+            boolean marked = blobs().get(MARK).isPresent();
+            unansweredSinceNs = null;
+            return marked;
         } catch (IOException e) {
-            opened = null;
+            disconnect();
             throw e;
+        }
+    }
+
+    /** Whether the latest looks for its mark have failed, or one hangs. */
+    boolean isAiling() {
+        Long sinceNs = unansweredSinceNs;
+        return sinceNs != null && System.nanoTime() - sinceNs > AILING_AFTER.toNanos();
+    }
+
+    /** Calls that are under way may fail. A later one connects again. */
+    public synchronized void disconnect() {
+        if (opened != null) {
+            opened.close();
+            opened = null;
         }
     }
 
@@ -155,7 +175,7 @@ public final class OffloadStore {
         }
     }
 
-    private BlobStore blobs() throws IOException {
+    private synchronized BlobStore blobs() throws IOException {
         BlobStore store = opened;
         if (store == null) {
             store = opener.open();

@@ -27,6 +27,11 @@ public record OffloadStores(List<OffloadStore> each) {
         return each.stream().map(OffloadStore::address).sorted().toList();
     }
 
+    /** A call to one that hangs takes a minute to fail. It doesn't wait. */
+    List<OffloadStore> soundestFirst() {
+        return !each.isEmpty() && each.getFirst().isAiling() ? each.reversed() : each;
+    }
+
     /** Reads both copies through, and replaces a bad one by the other. It says no if neither is sound. */
     public boolean mend(ShardId shard, FileRef file) throws IOException {
         for (OffloadStore store : each) {

@@ -17,13 +17,14 @@ public final class LedgerFiles {
 
     /**
      * The oldest runs but for those that are {@code passedOver}, up to the first that holds something of a later period or may yet be
-     * merged. Every replica ends up with these very files.
+     * merged. The newest is never among them. Every replica ends up with these very files.
      */
     public static Stream<FileRef> finalRuns(
             int period, ClusterSpec spec, Checkpoint checkpoint, LedgerLimits limits, Predicate<FileRef> passedOver) {
         List<RunSet.Saved> runs = LedgerCheckpoint.of(spec, checkpoint).runs();
         MergeTiers<RunSet.Saved> tiers = new MergeTiers<>(RunSet.Saved::firstFlush, RunSet.Saved::flushes);
         return runs.stream()
+.limit(Math.max(0, runs.size() - 1))
                 .filter(run -> !passedOver.test(run.file()))
                 .takeWhile(run -> run.summary().lastPeriod() <= period
                         && !limits.allowMerging(tiers.destinedWith(run, runs).stream()

@@ -1,0 +1,138 @@
+package clickledger.cluster.files.offload;
+
+import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.WatchedCalls;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdCalls;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+class OffloadReaderTest {
+    private static final ShardId SHARD = ShardId.ledger(0);
+    private static final int CACHE_BYTES = 3 * Receipt.PIECE_BYTES;
+
+    @TempDir
+    Path folder;
+
+    private final byte[] content = new byte[5 * Receipt.PIECE_BYTES + 17];
+    private final Set<String> hanging = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Done> recovery = new CompletableFuture<>();
+    private final AtomicBoolean hasRoom = new AtomicBoolean(true);
+    private OffloadStores stores;
+    private Receipt receipt;
+    private OffloadReader reader;
+
+    @BeforeEach
+    void offloadOneRun() throws IOException {
+        new Random(1).nextBytes(content);
+        try (FileStore.Sink sink = new MemoryFileStore().create("publishes-0-9.run")) {
+            sink.write(content);
+            receipt = Receipt.of(sink.finish(), out -> out.write(content), OutputStream.nullOutputStream());
+        }
+        stores = new OffloadStores(Stream.of("near", "far").map(this::store).toList());
+        for (OffloadStore store : stores.each()) {
+            store.secure(SHARD, receipt, out -> out.write(content));
+        }
+        reader = new OffloadReader(stores, new LocalDisk(folder), CACHE_BYTES, _ -> hasRoom.get(), Thread::startVirtualThread);
+    }
+
+    @Test
+    void anyRangeIsRightAndTheCacheKeepsItsBoundAndGivesWay() throws IOException {
+        Random random = new Random(2);
+        for (int read = 0; read < 40; read++) {
+            int from = random.nextInt(content.length);
+            int length = random.nextInt(2 * Receipt.PIECE_BYTES);
+            assertThat(reader.read(SHARD, receipt.file(), from, length))
+                    .isEqualTo(Arrays.copyOfRange(content, from, Math.min(from + length, content.length)));
+            assertThat(cachedBytes()).isBetween(1L, (long) CACHE_BYTES);
+        }
+        hasRoom.set(false);
+        reader.trim();
+        assertThat(cachedBytes()).isZero();
+        assertThatThrownBy(() -> firstOfPiece(0)).hasMessageContaining("disk.reserve");
+    }
+
+    @Test
+    void aWrongCopyIsNeverGivenAndIsMended() throws IOException {
+        Files.write(object("near"), new byte[content.length]);
+        assertThat(firstOfPiece(0)).isEqualTo(content[0]);
+        reader.mendDoubted();
+        assertThat(object("near")).hasBinaryContent(content);
+
+        Files.write(object("near"), new byte[content.length]);
+        Files.delete(object("far"));
+        assertThatThrownBy(() -> firstOfPiece(1)).isInstanceOf(Refusal.class);
+        assertThatThrownBy(reader::mendDoubted).hasMessageContaining("neither bucket");
+    }
+
+    @Test
+    void anotherHistorysReceiptIsNotReplaced() throws IOException {
+        Receipt rival = new Receipt(receipt.file(), "0".repeat(64), receipt.pieces());
+        Files.write(folder.resolve("near").resolve(Receipt.keyOf(SHARD, receipt.file())), Durable.encode(1, rival));
+
+        assertThatThrownBy(() -> stores.each().getFirst().secure(SHARD, receipt, out -> out.write(content)))
+                .hasMessageContaining("another SHA-256");
+        assertThat(stores.each().getFirst().receipt(SHARD, receipt.file())).contains(rival);
+    }
+
+    @Test
+    void aQueryGivesUpOnABucketThatHangsAndLaterOnesAskTheOther() throws Exception {
+        hanging.add("near");
+        assertThatThrownBy(() -> ColdCalls.impatiently(() -> firstOfPiece(0))).hasMessageContaining("being fetched");
+        FutureTask<Boolean> look = new FutureTask<>(stores.each().getFirst()::isMarked);
+        Thread.startVirtualThread(look);
+        await().until(stores.each().getFirst()::isAiling);
+
+        assertThat(firstOfPiece(1)).isEqualTo(content[Receipt.PIECE_BYTES]);
+
+        recovery.complete(Done.DONE);
+        assertThat(look.get()).isFalse();
+        assertThat(firstOfPiece(0)).isEqualTo(content[0]);
+    }
+
+    private byte firstOfPiece(int number) {
+        return reader.read(SHARD, receipt.file(), (long) number * Receipt.PIECE_BYTES, 1)[0];
+    }
+
+    private Path object(String address) {
+        return folder.resolve(address).resolve(receipt.objectKey(SHARD));
+    }
+
+    private OffloadStore store(String address) {
+        BlobStore objects = new FolderBlobStore(new LocalDisk(folder.resolve(address)), _ -> "drafts");
+        return new OffloadStore(address, () -> WatchedCalls.of(BlobStore.class, objects, (_, _) -> {
+            if (hanging.contains(address)) {
+                recovery.join();
+            }
+        }));
+    }
+
+    private long cachedBytes() throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(OffloadCache.FOLDER))) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+}
