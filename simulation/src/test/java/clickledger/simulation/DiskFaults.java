@@ -335,6 +335,7 @@ final class DiskFaults {
         return replica.disk()
                 .checkpointedFiles()
                 .map(FileRef::name)
+                .filter(name -> replica.disk().offloaded(name).isEmpty())
                 .filter(name -> replica.shard().kind() == ShardId.Kind.LEDGER
                         ? !name.endsWith(CheckpointPart.SUFFIX)
                         : name.endsWith(FileStore.ARCHIVE_SUFFIX))

@@ -160,6 +160,14 @@ class OffloadTest {
             byte[] sound = store.get(key).orElseThrow();
             assertThat(sound.length).isGreaterThan(1 << 20);
             store.put(key, new byte[100]);
+            // A node that has the file in its cache would not ask the bucket.
+            for (int node = 1; node <= 3; node++) {
+                try (Stream<Path> cached = Files.list(directory.resolve("node-" + node + "/data/offload-cache"))) {
+                    for (Path entry : cached.toList()) {
+                        Files.delete(entry);
+                    }
+                }
+            }
 
             exportAndVerify();
 

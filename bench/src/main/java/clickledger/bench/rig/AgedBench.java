@@ -39,7 +39,7 @@ record AgedBench(Clusters clusters, LoadOptions load, Output output) {
 
     /** Fails if an answer is wrong. */
     void run(int oldDays, boolean offloads) throws IOException {
- int youngDays = offloads ? YOUNG_DAYS_WITH_BUCKETS : YOUNG_DAYS;
+        int youngDays = offloads ? YOUNG_DAYS_WITH_BUCKETS : YOUNG_DAYS;
         Map<String, Double> young;
         try (AgedCluster aged = fabricate(youngDays)) {
             young = offloads ? new AgedRebuild(aged).measure() : measure(aged);

@@ -1,7 +1,5 @@
 package clickledger.bench.rig;
 
-import clickledger.cluster.files.offload.OffloadStore;
-import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
 import clickledger.bench.rig.past.Step;
@@ -12,6 +10,8 @@ import clickledger.cli.local.LocalNode;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.files.offload.OffloadStore;
+import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +51,8 @@ final class AgedCluster implements AutoCloseable {
         past = new Past(cluster.node(1).config().spec(), days, Past.FULL_SEGMENTS_PER_DAY, Past.FULL_REAL_DAYS);
         backups = cluster.directory().resolve("backups");
         OffloadStores buckets = OffloadStores.of(cluster.node(1).config().settings());
-        List<Step> steps = new ArrayList<>(List.of(buckets.each().isEmpty() ? this::backUpStandIns : () -> markAsFull(buckets)));
+        List<Step> steps =
+                new ArrayList<>(List.of(buckets.each().isEmpty() ? this::backUpStandIns : () -> markAsFull(buckets)));
         cluster.nodes().forEach(node -> steps.add(() -> Fabricator.seed(past, node.config())));
         Step.runSideBySide(steps);
         Processes.syncFileSystem(cluster.directory());

@@ -1,13 +1,13 @@
 package clickledger.bench.rig;
 
-import clickledger.client.ApiException;
-import java.time.Duration;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
 import clickledger.bench.rig.past.Past;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.core.model.BillingCalendar;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -53,7 +53,16 @@ record AgedReads(ClickLedgerClient client, Past past) {
     /** Offloaded runs may take longer to fetch than one read may wait. */
     boolean answersAllDays() {
         long dayMs = Duration.ofDays(1).toMillis();
-try { client.get(ADVERTISER + "/counts?step=day&from=" + past.stampMs(0) / dayMs * dayMs + "&to=" + (past.endMs() / dayMs + 1) * dayMs); return true; } catch (ApiException e) { if (e.status() / 100 == 4) { throw e; } return false; }
+        try {
+            client.get(ADVERTISER + "/counts?step=day&from=" + past.stampMs(0) / dayMs * dayMs + "&to="
+                    + (past.endMs() / dayMs + 1) * dayMs);
+            return true;
+        } catch (ApiException e) {
+            if (e.status() / 100 == 4) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** All of the past must be sealed, and nothing after it. */

@@ -1,6 +1,5 @@
 package clickledger.bench.rig;
 
-import clickledger.cluster.config.Setting;
 import clickledger.bench.run.LoadReport;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.Main;
@@ -11,6 +10,7 @@ import clickledger.cli.local.LocalCluster;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.WarmStart;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import java.io.IOException;
 import java.nio.file.Files;

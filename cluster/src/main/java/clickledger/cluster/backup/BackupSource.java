@@ -40,9 +40,10 @@ public interface BackupSource {
     byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException;
 
     /** All its pieces. */
-    default void download(ShardId shard, int node, FileRef file, OutputStream out) throws IOException {
+    static void download(BackupSource source, ShardId shard, int node, FileRef file, OutputStream out)
+            throws IOException {
         for (long offset = 0; offset < file.sizeBytes(); offset += RemoteReplica.PIECE_BYTES) {
-            out.write(piece(shard, node, file, offset));
+            out.write(source.piece(shard, node, file, offset));
         }
     }
 

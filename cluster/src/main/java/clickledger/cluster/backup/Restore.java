@@ -1,15 +1,5 @@
 package clickledger.cluster.backup;
 
-import clickledger.core.io.CheckpointPart;
-import java.io.InterruptedIOException;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -27,6 +17,7 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -38,13 +29,22 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenTable;
 import clickledger.raft.MemberId;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way into a new cluster. */
@@ -227,7 +227,11 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);
             try (Disk.Store store = seeding.openStore(shard)) {
-                Copy copy = named -> copy(backedUp, named.file(), store, sealed.contains(shard, named) || ClickShard.canRebuild(named.file()));
+                Copy copy = named -> copy(
+                        backedUp,
+                        named.file(),
+                        store,
+                        sealed.contains(shard, named) || ClickShard.canRebuild(named.file()));
                 List<FileRef> parts = new ArrayList<>();
                 Arrival arrival = (named, copied) -> {
                     if (!copied) {
@@ -239,9 +243,19 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                         parts.add(named.file());
                     }
                 };
-                copyAll(checkpoint.files().stream().map(listed -> new NamedFile(listed, listed)).filter(named -> !named.isIn(offloaded, shard)), atOnce, copy, arrival);
+                copyAll(
+                        checkpoint.files().stream()
+                                .map(listed -> new NamedFile(listed, listed))
+                                .filter(named -> !named.isIn(offloaded, shard)),
+                        atOnce,
+                        copy,
+                        arrival);
                 for (FileRef part : parts) {
-                    copyAll(backedUp.namedBy(part).stream().map(file -> new NamedFile(file, part)), atOnce, copy, arrival);
+                    copyAll(
+                            backedUp.namedBy(part).stream().map(file -> new NamedFile(file, part)),
+                            atOnce,
+                            copy,
+                            arrival);
                 }
             }
             seeding.install(
@@ -252,7 +266,8 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
     /** The arrivals come in order, on the caller's thread. No copy outlives the call. */
     private static void copyAll(Stream<NamedFile> files, int atOnce, Copy copy, Arrival arrival) throws IOException {
         Deque<Map.Entry<NamedFile, FutureTask<Boolean>>> running = new ArrayDeque<>();
-        try (ExecutorService threads = Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().name("restore-", 0).factory())) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                atOnce, Thread.ofPlatform().name("restore-", 0).factory())) {
             Executor executor = atOnce == 1 ? Runnable::run : threads;
             for (Iterator<NamedFile> due = files.iterator(); due.hasNext() || !running.isEmpty(); ) {
                 if (due.hasNext() && running.size() < atOnce) {

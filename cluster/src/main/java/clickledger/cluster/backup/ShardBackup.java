@@ -140,7 +140,7 @@ final class ShardBackup {
             FileStore memory = new MemoryFileStore();
             try (FileStore.Sink sink = memory.create(file.name())) {
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
-                source.download(files.shard(), node, file, content);
+                BackupSource.download(source, files.shard(), node, file, content);
                 sink.write(content.toByteArray());
                 if (!sink.finish().equals(file)) {
                     throw new DamagedFileException(file.name(), "node " + node + " has other bytes in it");
@@ -233,7 +233,7 @@ final class ShardBackup {
                 if (!file.name().endsWith(FileStore.ARCHIVE_SUFFIX)) {
                     added.add(file);
                 }
-                files.add(file, out -> source.download(files.shard(), node, file, out));
+                files.add(file, out -> BackupSource.download(source, files.shard(), node, file, out));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
                 return true;

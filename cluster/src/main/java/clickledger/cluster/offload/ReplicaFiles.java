@@ -109,7 +109,7 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
             receipt.ifPresent(seen::add);
             if (receipt.isPresent() && Collections.frequency(seen, receipt.get()) >= needed) {
                 for (OffloadStore store : stores.each()) {
-                    store.secure(shard, receipt.get(), out -> cluster.download(shard, node, file, out));
+                    store.secure(shard, receipt.get(), out -> BackupSource.download(cluster, shard, node, file, out));
                 }
                 return true;
             }
@@ -119,7 +119,7 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
 
     private Optional<Receipt> read(ShardId shard, FileRef file, int node, OutputStream into) {
         try {
-            return Optional.of(Receipt.of(file, out -> cluster.download(shard, node, file, out), into))
+            return Optional.of(Receipt.of(file, out -> BackupSource.download(cluster, shard, node, file, out), into))
                     .filter(receipt -> receipt.describes(file));
         } catch (IOException | DamagedFileException _) {
             return Optional.empty();

@@ -1,14 +1,14 @@
 package clickledger.server.node;
 
-import clickledger.core.io.FileRef;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import clickledger.cluster.files.offload.OffloadReader;
 import clickledger.cluster.host.RaftHost;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import clickledger.server.recount.LocalArchives;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +43,8 @@ record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implem
     }
 
     private Optional<FileRef> onlyInBuckets(ShardId shard, String name) {
-        return Files.exists(file(shard, name), LinkOption.NOFOLLOW_LINKS) ? Optional.empty() : host.offloaded(shard, name);
+        return Files.exists(file(shard, name), LinkOption.NOFOLLOW_LINKS)
+                ? Optional.empty()
+                : host.offloaded(shard, name);
     }
 }

@@ -136,7 +136,8 @@ public final class Disk {
                                 parts.computeIfAbsent(file, _ -> CheckpointPart.namedBy(files(), file)).stream()));
     }
 
-    Optional<byte[]> offloaded(String name) {
+    /** Its content, if both buckets have held it. */
+    public Optional<byte[]> offloaded(String name) {
         return buckets == null ? Optional.empty() : buckets.heldTwice(shard, name);
     }
 

@@ -1,7 +1,5 @@
 package clickledger.bench.rig.past;
 
-import clickledger.core.offload.OffloadKeeper;
-import clickledger.core.offload.Offloaded;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
@@ -21,6 +19,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.offload.OffloadKeeper;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ShardId;
@@ -71,7 +71,8 @@ final class BilledDays {
         }
         control.apply(new ControlContext.Entry("clock", new ClusterClock.Time(past.endMs())));
         if (!offloaded.isEmpty()) {
-            control.apply(new ControlContext.Entry(OffloadKeeper.NAME, new Offloaded.Change(Offloaded.NONE, offloaded)));
+            control.apply(
+                    new ControlContext.Entry(OffloadKeeper.NAME, new Offloaded.Change(Offloaded.NONE, offloaded)));
         }
         return new Result(
                 ledger.checkpoint(),

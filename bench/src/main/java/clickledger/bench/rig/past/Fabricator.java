@@ -1,19 +1,19 @@
 package clickledger.bench.rig.past;
 
-import clickledger.cluster.files.offload.OffloadStores;
-import clickledger.cluster.files.offload.OffloadTier;
-import clickledger.core.offload.Offloaded;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.ColdProgress;
 import clickledger.cluster.files.Seeding;
+import clickledger.cluster.files.offload.OffloadStores;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.SavedShard;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdLinks;
@@ -51,8 +51,11 @@ public final class Fabricator {
         coldDays = (int)
                 (past.days() - config.settings().get(Setting.RETENTION_HOT).toDays());
         List<String> buckets = OffloadStores.of(config.settings()).addresses();
-        offloaded = buckets.isEmpty() ? Offloaded.NONE : Offloaded.NONE.withDaysThrough(past.period(past.firstRealDay() - 1))
-            .with(buckets, new Offloaded.Scrub(buckets, "", past.endMs(), List.of()));
+        offloaded = buckets.isEmpty()
+                ? Offloaded.NONE
+                : Offloaded.NONE
+                        .withDaysThrough(past.period(past.firstRealDay() - 1))
+                        .with(buckets, new Offloaded.Scrub(buckets, "", past.endMs(), List.of()));
     }
 
     public static void seed(Past past, NodeConfig config) throws IOException {
@@ -79,10 +82,13 @@ public final class Fabricator {
                 THREADS, Thread.ofPlatform().name("fabricate-", 0).factory())) {
             var real = CompletableFuture.supplyAsync(() -> new RealDays(past, clicks).write(), pool);
             var earlier = CompletableFuture.supplyAsync(() -> standIns.writeManifests(clicks), pool);
-            Step.runSideBySide(!offloaded.isEmpty() ? List.of(this::bill) : List.of(
-                    () -> standIns.linkHot(clicks.directory(), cold, coldDays),
-                    () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdLinks.coldName(file))),
-                    this::bill));
+            Step.runSideBySide(
+                    !offloaded.isEmpty()
+                            ? List.of(this::bill)
+                            : List.of(
+                                    () -> standIns.linkHot(clicks.directory(), cold, coldDays),
+                                    () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdLinks.coldName(file))),
+                                    this::bill));
             installClicks(earlier.join(), real.join());
         }
         int moved = Math.clamp(coldDays, 0, past.firstRealDay());

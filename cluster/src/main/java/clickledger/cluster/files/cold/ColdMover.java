@@ -159,7 +159,7 @@ final class ColdMover {
         boolean hasOldFiles = false;
         for (int period = firstPeriod; period <= throughPeriod; period++) {
             for (FileRef file : filesOfDay(shard, ArchiveNames.ofDay(period))) {
- hasOldFiles = true;
+                hasOldFiles = true;
                 Path path = host.file(shard, file.name());
                 if (Files.isSymbolicLink(path)) {
                     boolean elsewhere = ColdFolder.isElsewhere(path, coldDirOf(shard));
@@ -169,7 +169,9 @@ final class ColdMover {
             }
         }
         // They may all be offloaded, and then no link will ever show.
-        if (hasOldFiles) { begun.add(shard); }
+        if (hasOldFiles) {
+            begun.add(shard);
+        }
         return false;
     }
 

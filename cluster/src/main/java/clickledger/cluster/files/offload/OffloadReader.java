@@ -8,7 +8,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -54,7 +53,6 @@ public final class OffloadReader {
     private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
     private final AtomicInteger keptHashes = new AtomicInteger();
 
-
     public OffloadReader(OffloadStores stores, Disk disk, long cacheBytes, LongPredicate canSpare, Executor threads) {
         this.stores = stores;
         this.threads = threads;
@@ -77,8 +75,11 @@ public final class OffloadReader {
                         byte[] piece = store.piece(shard, receipt, number);
                         cache.add(entry, piece.length, out -> out.write(piece));
                     });
- if (!cache.read(entry, inPiece, into, offset + done, step)) { throw unavailable(file, "the cache could not keep it"); } }
- done += step;
+                    if (!cache.read(entry, inPiece, into, offset + done, step)) {
+                        throw unavailable(file, "the cache could not keep it");
+                    }
+                }
+                done += step;
             } catch (IOException e) {
                 throw unavailable(file, String.valueOf(e.getMessage()));
             }

@@ -1,6 +1,5 @@
 package clickledger.cluster.files.offload;
 
-import java.time.Duration;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.machine.UnreadableException;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +48,9 @@ public final class OffloadStore {
 
     /** Whether it has been {@link #mark marked}, and not emptied since. After a failure the credentials are read anew. */
     public boolean isMarked() throws IOException {
-        if (unansweredSinceNs == null) { unansweredSinceNs = System.nanoTime(); }
+        if (unansweredSinceNs == null) {
+            unansweredSinceNs = System.nanoTime();
+        }
         try {
             boolean marked = blobs().get(MARK).isPresent();
             unansweredSinceNs = null;

@@ -1,5 +1,9 @@
 package clickledger.cluster.files.offload;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.machine.LocalDisk;
@@ -26,9 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 class OffloadReaderTest {
     private static final ShardId SHARD = ShardId.ledger(0);
@@ -56,7 +57,8 @@ class OffloadReaderTest {
         for (OffloadStore store : stores.each()) {
             store.secure(SHARD, receipt, out -> out.write(content));
         }
-        reader = new OffloadReader(stores, new LocalDisk(folder), CACHE_BYTES, _ -> hasRoom.get(), Thread::startVirtualThread);
+        reader = new OffloadReader(
+                stores, new LocalDisk(folder), CACHE_BYTES, _ -> hasRoom.get(), Thread::startVirtualThread);
     }
 
     @Test
@@ -123,11 +125,13 @@ class OffloadReaderTest {
 
     private OffloadStore store(String address) {
         BlobStore objects = new FolderBlobStore(new LocalDisk(folder.resolve(address)), _ -> "drafts");
-        return new OffloadStore(address, () -> WatchedCalls.of(BlobStore.class, objects, (_, _) -> {
-            if (hanging.contains(address)) {
-                recovery.join();
-            }
-        }));
+        return new OffloadStore(
+                address,
+                () -> WatchedCalls.of(BlobStore.class, objects, (_, _) -> {
+                    if (hanging.contains(address)) {
+                        recovery.join();
+                    }
+                }));
     }
 
     private long cachedBytes() throws IOException {

@@ -24,7 +24,7 @@ public final class LedgerFiles {
         List<RunSet.Saved> runs = LedgerCheckpoint.of(spec, checkpoint).runs();
         MergeTiers<RunSet.Saved> tiers = new MergeTiers<>(RunSet.Saved::firstFlush, RunSet.Saved::flushes);
         return runs.stream()
-.limit(Math.max(0, runs.size() - 1))
+                .limit(Math.max(0, runs.size() - 1))
                 .filter(run -> !passedOver.test(run.file()))
                 .takeWhile(run -> run.summary().lastPeriod() <= period
                         && !limits.allowMerging(tiers.destinedWith(run, runs).stream()
