@@ -52,6 +52,9 @@ replicas' and logs' threads 9 to 16% more. Writing frames took 126 ns in the ker
 
 A connection's `Hello` doesn't name its lane, and 0.3.0 would refuse one that did. So the callee moves a connection to the bulk loop when its first request is of that lane. One that begins with a probe stays where it is.
 
+**That move was at first wrong.** Without TLS the connection went on reading into its old loop's buffer, so two threads shared one. The frames' checksums caught it, and a run of twelve nodes dropped about 40 connections.
+Our own test had traffic on one loop only, and our benchmark had TLS. A read now asks for its present loop's buffer.
+
 TLS itself took 303 ns an attempt, of which the cipher was 120 and copies 60. So a native library could gain about 5%, and none was tried.
 
 ## What was not built
@@ -67,4 +70,4 @@ kernel took 743, and about 290 of that switched or woke threads. Counted buffers
 thread got only a quarter of a core, and the optimizer 0.4.
 
 **300,000 single clicks a second.** On 19,000 connections the network threads take about 29 µs a request, 60% of it in the kernel, and the answer's write alone 45%. So that rate needs nearly nine such cores for those
-threads. Offered 100,000/s, six cores confirmed 75,000 before these changes and 94,000 after, in one run each. The generator took 47 and 36 µs a request, and was near the limit of its four cores.
+threads. Offered 100,000/s, six cores confirmed 75,000 before these changes and 94,000 after, in one run each; the second still had the shared buffer. The generator took 47 and 36 µs a request, and was near the limit of its four cores.
