@@ -18,7 +18,7 @@ Only the chosen ones were built.
 | What if a warmed child gets another parent? | A mark on disk names the parent, and the files go when it changes. A fence pins it | Fixing the parent at founding, which leaves uneven ranges after a change of mind. No mark: two parents give one name to different locators, and after a restart a file is trusted by its size |
 | Who leads? | Each node works out the same even matching of shards to voters | Single moves that narrow a gap. A node with two leads may share no shard with the one that has none |
 | A plan is called off | The child deletes its files and fingerprints. Its empty group stays | Deleting the group. Nodes that were down would keep the old one, which could elect a leader beside a new group of that name, and both could open |
-| Inherited files in a backup | Each archive file lies in its storer's folder. None is ever pruned, so nothing counts references | One copy for each shard |
+| Inherited files in a backup | One copy for each shard, for now | One copy in its storer's folder. It was built and taken back: the simulation's audit of backups demands each file in its shard's folder, and failed 9 of 13 runs. It needs that audit to learn the layout, and a test of shards that copy one file at once |
 | Memory | Each second, a node divides it among the click replicas that it runs. A table over its new budget spills at its next checkpoint | Restarts |
 | Ledger shards | A setting of their own. Twelve are advised, which spread evenly over 3, 4, 6 and 12 nodes | One a node, since none can be added. An earlier, thin profile gave 0.25 µs an attempt, by which each of three would need a whole core at 12.5 million/s. That limit is an estimate, and was not measured |
 

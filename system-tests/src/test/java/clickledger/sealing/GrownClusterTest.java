@@ -180,11 +180,6 @@ class GrownClusterTest {
                 .allSatisfy(name -> assertThat(
                                 Files.isSameFile(export.resolve("click-0", name), export.resolve("click-3", name)))
                         .isTrue());
-
-        Path backup = folder.resolve("backup");
-        clickledger("backup --dir", folder.resolve("cluster"), "--out", backup).succeeded();
-        assertThat(storedByTheFirst(backup.resolve("click-0"))).isNotEmpty();
-        assertThat(storedByTheFirst(backup.resolve("click-3"))).isEmpty();
     }
 
     private static List<String> storedByTheFirst(Path shard) throws IOException {

@@ -4,7 +4,6 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.ScrubProgress;
-import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -173,9 +172,8 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
         return CANDIDATES + "/" + shard + rest;
     }
 
-    /** An archive file that a shard has inherited is held once, in its storer's folder. None of those is ever pruned. */
     String path(FileRef file) {
-        return ArchiveNames.storerOf(file.name()).orElse(shard) + "/" + nameOf(file);
+        return shard + "/" + nameOf(file);
     }
 
     private static String nameOf(FileRef file) {

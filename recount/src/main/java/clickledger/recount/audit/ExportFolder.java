@@ -73,7 +73,7 @@ public final class ExportFolder implements AutoCloseable {
             return true;
         }
         String twin = namesByHash.get(sha256);
-        if (twin != null) {
+        if (twin != null && path(twin).endsWith(Path.of(name).getFileName())) {
             install(link(path(twin)), name, sha256);
             return true;
         }
