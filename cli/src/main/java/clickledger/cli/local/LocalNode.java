@@ -85,15 +85,29 @@ public record LocalNode(int id, Path directory) {
 
     /** Ends the process at once, as a crash would. */
     public void kill() {
-        process().ifPresent(ProcessHandle::destroyForcibly);
-        Polling.until(GRACEFUL_STOP, () -> process().isEmpty());
+        process().ifPresent(LocalNode::kill);
+    }
+
+    /** A dying process loses its arguments before its locks, so {@link #process} can't tell when it has ended. */
+    private static void kill(ProcessHandle process) {
+        process.destroyForcibly();
+        Polling.until(GRACEFUL_STOP, () -> hasEnded(process));
+    }
+
+    /** One that nobody has reaped yet counts as alive, but has only its first thread left. */
+    private static boolean hasEnded(ProcessHandle process) {
+        String[] threads =
+                Path.of("/proc", Long.toString(process.pid()), "task").toFile().list();
+        return threads == null || threads.length <= 1;
     }
 
     /** Lets the node hand over its leadership, and kills it if that takes too long. */
     public void stop() {
-        process().ifPresent(ProcessHandle::destroy);
-        Polling.until(GRACEFUL_STOP, () -> process().isEmpty());
-        kill();
+        process().ifPresent(process -> {
+            process.destroy();
+            Polling.until(GRACEFUL_STOP, () -> hasEnded(process));
+            kill(process);
+        });
     }
 
     /** Stops a node that has left the cluster, and sets its folder aside. */

@@ -48,16 +48,15 @@ public final class ReplacedArchive {
                 unlessDamaged(() -> group.apply(ownFiles)).ifPresent(records::addAll);
             }
         }
-        List<List<String>> segments = records.stream()
-                .map(record -> scanner.decode(record).orElseThrow().files())
-                .toList();
+        Function<byte[], List<String>> filesOf =
+                record -> scanner.decode(record).orElseThrow().files();
+        records.stream().map(filesOf).forEach(files::addAll);
         Set<FileRef> sharedParts = Set.of();
         if (metDamage) {
             store.list().stream()
                     .filter(name -> ArchiveNames.segmentOf(name).isPresent())
                     .forEach(files::add);
         } else if (dropped != null) {
-            segments.forEach(files::addAll);
             sharedParts = Set.copyOf(dropped.files());
         }
         for (FileRef file : next == null ? List.<FileRef>of() : next.files()) {
@@ -68,10 +67,9 @@ public final class ReplacedArchive {
                         .forEach(named -> files.remove(named.name()));
             }
         }
-        segments.stream()
-                .filter(names -> names.stream().anyMatch(files::contains))
-                .toList()
-                .forEach(files::addAll);
+        // A segment is kept with all of its files, or not at all.
+        records.removeIf(record -> filesOf.apply(record).stream().noneMatch(files::contains));
+        records.stream().map(filesOf).forEach(files::addAll);
     }
 
     /** Whether some of the files may be of segments that it could not list. */
