@@ -27,6 +27,12 @@ public record Limits(int threads, long memoryBytes, long spillBytes, long rangeB
                 Math.max(BYTES_A_THREAD, memoryBytes) * 3 / 4);
     }
 
+    /** With so many threads, if that is more and the memory allows it. */
+    public Limits withThreadsUpTo(int wanted) {
+        int most = Math.clamp(memoryBytes / BYTES_A_THREAD, threads, Math.max(threads, wanted));
+        return new Limits(most, memoryBytes, spillBytes, rangeBytes, reserveBytes);
+    }
+
     public Limits withReserve(long bytes) {
         return new Limits(threads, memoryBytes, spillBytes, rangeBytes, bytes);
     }

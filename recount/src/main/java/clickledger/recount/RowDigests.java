@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.duckdb.DuckDBColumnType;
@@ -23,6 +23,7 @@ import org.duckdb.DuckDBWritableVector;
 final class RowDigests implements DuckDBScalarFunction {
     private record Column(long code, boolean isText) {}
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long CLICK_ID = code("click_id".getBytes(UTF_8));
 
@@ -80,13 +81,16 @@ final class RowDigests implements DuckDBScalarFunction {
     }
 
     private static long code(byte[] text) {
-        ByteBuffer words = ByteBuffer.wrap(Arrays.copyOf(text, Math.ceilDiv(text.length, Long.BYTES) * Long.BYTES))
-                .order(ByteOrder.LITTLE_ENDIAN);
+        int wholeBytes = text.length - text.length % Long.BYTES;
         long code = text.length;
-        while (words.hasRemaining()) {
-            code = mix(code + words.getLong());
+        for (int at = 0; at < wholeBytes; at += Long.BYTES) {
+            code = mix(code + (long) WORDS.get(text, at));
         }
-        return code;
+        long rest = 0;
+        for (int at = text.length - 1; at >= wholeBytes; at--) {
+            rest = rest << Byte.SIZE | Byte.toUnsignedLong(text[at]);
+        }
+        return wholeBytes == text.length ? code : mix(code + rest);
     }
 
     private static long mix(long value) {

@@ -4,6 +4,7 @@ import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.Compute;
+import clickledger.core.replica.Homes;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.util.Comparator;

@@ -28,6 +28,7 @@ final class Recounter {
     private final ReplicaContext context;
     private final ShardId shard;
     private final int period;
+    private final RecountNodes nodes;
     private final @Nullable Recounter toAvoid;
     private int turn;
     private int node = NO_NODE;
@@ -38,7 +39,8 @@ final class Recounter {
     private long keepPatienceMs = FIRST_KEEP_PATIENCE_MS;
 
     /** With {@code toAvoid}, it gives a second opinion and never uses that one's node. */
-    Recounter(ReplicaContext context, ShardId shard, int period, @Nullable Recounter toAvoid) {
+    Recounter(ReplicaContext context, ShardId shard, int period, RecountNodes nodes, @Nullable Recounter toAvoid) {
+        this.nodes = nodes;
         this.context = context;
         this.shard = shard;
         this.period = period;
@@ -54,7 +56,7 @@ final class Recounter {
     }
 
     Recounter secondOpinion() {
-        return new Recounter(context, shard, period, this);
+        return new Recounter(context, shard, period, nodes, this);
     }
 
     void prepare() {
@@ -108,7 +110,7 @@ final class Recounter {
     }
 
     <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
-        List<Integer> candidates = context.shards().servingNodesInTurn(shard, shard.index()).stream()
+        List<Integer> candidates = nodes.inTurn(shard).stream()
                 .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
                 .toList();
         if (candidates.isEmpty()) {

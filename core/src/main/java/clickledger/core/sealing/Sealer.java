@@ -82,10 +82,11 @@ final class Sealer {
     private void ask(ShardMap shards) {
         map = shards;
         List<Recounter> known = recounters;
+        RecountNodes nodes = new RecountNodes(context.shards(), map.clickShards());
         recounters = map.clickShards().stream()
                 .map(shard -> shard.index() < known.size()
                         ? known.get(shard.index())
-                        : new Recounter(context, shard, period, null))
+                        : new Recounter(context, shard, period, nodes, null))
                 .toList();
         adjuster = new Adjuster(context, period, waits, recounters);
     }

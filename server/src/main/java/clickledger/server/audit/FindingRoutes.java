@@ -111,7 +111,12 @@ public final class FindingRoutes {
             LogCursor from = LogCursor.of(call, map);
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(new FindingSources(node.shards()), seal, map, listing, none ? LogCursor.end(map) : from)
+            return fill(
+                            new FindingSources(node.shards(), map.clickShards()),
+                            seal,
+                            map,
+                            listing,
+                            none ? LogCursor.end(map) : from)
                     .thenApply(next -> next.encode(map));
         });
     }

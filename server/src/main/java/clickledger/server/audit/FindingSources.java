@@ -1,7 +1,9 @@
 package clickledger.server.audit;
 
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.sealing.RecountNodes;
 import clickledger.server.recount.FindingLists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,18 +17,19 @@ final class FindingSources {
     private static final long TIMEOUT_MS = 5_000;
 
     private final Shards shards;
+    private final RecountNodes recountNodes;
 
     /** They are asked last, so a silent node costs one wait and not one for each shard. */
     private final Set<Integer> failed = ConcurrentHashMap.newKeySet();
 
-    FindingSources(Shards shards) {
+    FindingSources(Shards shards, List<ShardId> recounted) {
         this.shards = shards;
+        recountNodes = new RecountNodes(shards, recounted);
     }
 
     CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
         // Sealing tries them in this order too, so the first that can answer most likely has the list.
-        List<Integer> nodes = new ArrayList<>(
-                shards.servingNodesInTurn(read.shard(), read.shard().index()));
+        List<Integer> nodes = new ArrayList<>(recountNodes.inTurn(read.shard()));
         if (nodes.isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + read.shard() + " serves");
         }

@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class RecountService implements AutoCloseable {
     private final ClusterSpec spec;
     private final LocalArchives archives;
     private final Limits limits;
+    private final int mostThreads;
     private final Path scratch;
     private final FindingLists findings;
     private final RecountThread worker;
@@ -74,6 +76,18 @@ public final class RecountService implements AutoCloseable {
     }
 
     RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch, Duration standstill) {
+        this(spec, archives, limits, limits.threads(), scratch, standstill);
+    }
+
+    /** @param mostThreads for a recount that had no head start, on a node that has cores to spare */
+    private RecountService(
+            ClusterSpec spec,
+            LocalArchives archives,
+            Limits limits,
+            int mostThreads,
+            Path scratch,
+            Duration standstill) {
+        this.mostThreads = mostThreads;
         // No nice value: it can't be taken back, and would starve the seal on a busy machine. GivingWay knows the name.
         worker =
                 new RecountThread(Thread.ofPlatform().name("recount").daemon().factory(), MAX_QUEUED_TASKS, standstill);
@@ -93,15 +107,15 @@ public final class RecountService implements AutoCloseable {
 
     /** Starts answering the control shard's requests, with the node's settings. */
     public static RecountService start(NodeConfig config, Transport transport, LocalArchives archives) {
+        Optional<Integer> threads = config.settings().find(Setting.RECOUNT_THREADS);
         Limits limits = new Limits(
-                        config.settings()
-                                .find(Setting.RECOUNT_THREADS)
-                                .orElse(Math.clamp(
-                                        Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS)),
+                        threads.orElse(
+                                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS)),
                         config.settings().get(Setting.RECOUNT_MEMORY),
                         config.settings().get(Setting.RECOUNT_SPILL))
                 .withReserve(config.settings().get(Setting.DISK_RESERVE));
-        RecountService service = new RecountService(config.spec(), archives, limits, folderOf(config));
+        RecountService service = new RecountService(
+                config.spec(), archives, limits, threads.orElse(MAX_DEFAULT_THREADS), folderOf(config), STANDSTILL);
         transport.serve(Prepare.class, (_, request) -> service.prepare(request));
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(Recounting.Forget.class, (_, request) -> service.forget(request));
@@ -115,7 +129,7 @@ public final class RecountService implements AutoCloseable {
 
     public CompletableFuture<Done> prepare(Prepare request) {
         // A failure is logged, and the recount at the cut starts afresh.
-        var _ = run(request.shard(), request.period(), ShardRecount::advance);
+        var _ = run(request.shard(), request.period(), limits, ShardRecount::advance);
         return CompletableFuture.completedFuture(Done.DONE);
     }
 
@@ -219,10 +233,16 @@ public final class RecountService implements AutoCloseable {
                 });
     }
 
+    /** For work that the seal waits for. */
     private <T> CompletableFuture<T> run(ShardId shard, int period, Function<ShardRecount, T> work) {
+        return run(shard, period, limits.withThreadsUpTo(Math.min(mostThreads, worker.spareCores())), work);
+    }
+
+    /** @param ifNew a recount keeps the limits with which it began */
+    private <T> CompletableFuture<T> run(ShardId shard, int period, Limits ifNew, Function<ShardRecount, T> work) {
         return worker.submit(() -> {
             try {
-                return work.apply(recountOf(shard, period));
+                return work.apply(recountOf(shard, period, ifNew));
             } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
                 LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
                 discard(shard);
@@ -231,11 +251,11 @@ public final class RecountService implements AutoCloseable {
         });
     }
 
-    private ShardRecount recountOf(ShardId shard, int period) {
+    private ShardRecount recountOf(ShardId shard, int period, Limits ifNew) {
         ShardRecount recount = recounts.get(shard);
         if (recount == null || recount.period() != period) {
             discard(shard);
-            recount = newRecount(shard, period, null, limits);
+            recount = newRecount(shard, period, null, ifNew);
             recounts.put(shard, recount);
         }
         return recount;

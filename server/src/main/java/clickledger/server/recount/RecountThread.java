@@ -13,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class RecountThread implements AutoCloseable {
     /** Null while the worker is idle. */
     private volatile @Nullable RecountProgress headway;
 
+    private final OtherWork otherWork = new OtherWork();
+    private final AtomicBoolean hasEndedATask = new AtomicBoolean();
     private volatile long movedNanos;
     private @Nullable RecountProgress lookedAt;
     private long workWhenMoved;
@@ -57,6 +60,10 @@ final class RecountThread implements AutoCloseable {
                         "its recount has all but stood still for " + stood.toSeconds() + " s");
             }
         }
+    }
+
+    int spareCores() {
+        return otherWork.spareOf(Runtime.getRuntime().availableProcessors());
     }
 
     <T> CompletableFuture<T> submit(Supplier<T> work) {
@@ -83,12 +90,14 @@ final class RecountThread implements AutoCloseable {
         try {
             return work.get();
         } finally {
+            hasEndedATask.set(true);
             headway = null;
         }
     }
 
     private void look() {
         RecountProgress busy = headway;
+        otherWork.note(hasEndedATask.getAndSet(false) || busy != null);
         if (busy == null) {
             return;
         }

@@ -6,13 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.core.replica.ShardId;
 import clickledger.server.recount.FindingLists;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FindingSourcesTest {
     private static final FindingLists.Page PAGE = new FindingLists.Page(List.of(), List.of());
 
     private final ThreeNodes nodes = new ThreeNodes(_ -> PAGE);
-    private final FindingSources sources = new FindingSources(nodes);
+    private final FindingSources sources = new FindingSources(
+            nodes, IntStream.range(0, 6).mapToObj(ShardId::click).toList());
 
     @Test
     void aStaleReplicaIsPassedOverAndThenAskedLast() {

@@ -1,6 +1,5 @@
-package clickledger.cluster.host;
+package clickledger.core.replica;
 
-import clickledger.core.replica.ShardId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,17 +10,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * Gives each shard of one kind the voter that should lead it, as evenly as the voters allow. Single moves can't always get there: the
- * node with two leads may share no shard with the node that has none. Every node works it out alike from what it hears.
+ * Gives each shard of one kind the voter that should lead or recount it, as evenly as the voters allow. Single moves can't always get
+ * there: the node with two shards may share none with the node that has none. Every node works it out alike from what it hears.
  */
-final class Homes {
+public final class Homes {
     private final Map<ShardId, List<Integer>> voters;
     private final List<ShardId> shards;
     private final Map<ShardId, Integer> homes = new HashMap<>();
     private final Map<Integer, Integer> loads = new TreeMap<>();
 
-    /** @param founders a shard keeps the first of these as its home where it can */
-    Homes(Map<ShardId, List<Integer>> voters, Function<ShardId, List<Integer>> founders) {
+    /** @param preferred a shard keeps the first of these as its home where it can */
+    public Homes(Map<ShardId, List<Integer>> voters, Function<ShardId, List<Integer>> preferred) {
         this.voters = voters;
         shards = voters.keySet().stream()
                 .sorted(Comparator.comparingInt(ShardId::index))
@@ -29,7 +28,7 @@ final class Homes {
         for (ShardId shard : shards) {
             votersOf(shard).stream()
                     .min(Comparator.comparing(
-                                    (Integer node) -> founders.apply(shard).indexOf(node) != 0)
+                                    (Integer node) -> preferred.apply(shard).indexOf(node) != 0)
                             .thenComparingInt(this::load))
                     .ifPresent(node -> settle(shard, node));
         }
@@ -38,12 +37,17 @@ final class Homes {
         }
     }
 
-    boolean areFor(Map<ShardId, List<Integer>> others) {
+    public boolean areFor(Map<ShardId, List<Integer>> others) {
         return voters.equals(others);
     }
 
-    boolean isHome(ShardId shard, int node) {
-        return homes.getOrDefault(shard, 0) == node;
+    /** 0 if the shard has no voter. */
+    public int of(ShardId shard) {
+        return homes.getOrDefault(shard, 0);
+    }
+
+    public boolean isHome(ShardId shard, int node) {
+        return of(shard) == node;
     }
 
     /** Passes one of the node's shards along a chain that ends at a node with at most so many. */

@@ -1,8 +1,7 @@
-package clickledger.cluster.host;
+package clickledger.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
