@@ -126,6 +126,11 @@ final class OffloadScript implements Buckets {
         }
     }
 
+    /** As a node does when neither bucket gives it the file. */
+    void reportLost(ShardId shard, FileRef file) {
+        Offloader.reportLost(new SimulatedBackupSource(schedule, 0)::askControl, List.of(new Offloaded.LostFile(shard, file)));
+    }
+
     Offloaded state() {
         return inspector.ask(ShardId.CONTROL, new Offloaded.Read());
     }

@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.core.io.FileRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,6 +191,78 @@ class OffloadSimulationTest {
         tryAFewTimes();
         assertThat(script.failures.getLast()).contains("change one URL at a time");
         assertThat(script.state().stores()).containsExactly("far", "near");
+    }
+
+    @Test
+    void anEmptiedBucketIsFilledThoughAnotherClusterHasMarkedItFirst() throws IOException {
+        offloadSomeDays();
+        script.disks.put("far", new SimulatedDisk(script.random.split()));
+        OffloadScript other = new OffloadScript(1, Setup.small(4, false, 40));
+        other.disks.putAll(script.disks);
+        other.offloadAll();
+
+        script.offloadAll();
+
+        assertThat(script.disks.get("far").list("archive"))
+                .isNotEmpty()
+                .isEqualTo(script.disks.get("near").list("archive"));
+    }
+
+    @Test
+    void aNodeThatWasAwayKeepsTheLastSoundCopyUntilTheBucketsAreMendedFromIt() throws IOException {
+        script.age(30);
+        script.leadersView = real -> Interposer.around(BlobStore.class, real, (method, _, call) -> {
+            if (method.equals("create") && script.world.node(1).running()) {
+                script.world.node(1).kill();
+            }
+            return call.get();
+        });
+        tryAFewTimes();
+        script.newOffloader().scrub(1L << 40);
+        script.world.scheduler().runFor(30_000);
+        String copy = script.copiesLeft().getFirst();
+        String key = "archive" + copy.substring(copy.lastIndexOf('/'));
+        byte[] sound = script.disks.get("near").peek(key).clone();
+        script.disks.values().forEach(disk -> disk.flipBit(key));
+
+        script.world.node(1).start();
+        script.world.scheduler().runFor(60_000);
+        assertThat(script.copiesLeft()).containsExactly(copy);
+
+        FileRef file;
+        try (var sink = new MemoryFileStore().create(copy.split("/", -1)[2])) {
+            sink.write(sound);
+            file = sink.finish();
+        }
+        script.leadersView = real -> real;
+        script.reportLost(ShardId.clickNamed(copy.split("/", -1)[1]).orElseThrow(), file);
+        script.newOffloader().scrub(1);
+        assertThat(script.disks.values()).map(disk -> disk.peek(key)).containsOnly(sound);
+        assertThat(script.state().scrub().lost()).isEmpty();
+        script.awaitEviction();
+    }
+
+    @Test
+    void aReportedRunThatTheLedgerNoLongerNeedsIsForgotten() throws IOException {
+        offloadSomeDays();
+        script.reportLost(ShardId.ledger(0), new FileRef("publishes-0-1.run", 1, 1));
+        assertThat(script.state().scrub().lost()).hasSize(1);
+
+        script.newOffloader().scrub(1);
+
+        assertThat(script.state().scrub().lost()).isEmpty();
+    }
+
+    @Test
+    void archiveFilesThatArePutBackWithoutReceiptsAreTaken() throws IOException {
+        offloadSomeDays();
+        script.disks.get("near").delete("receipts");
+        script.disks.put("far", new SimulatedDisk(script.random.split()));
+
+        script.offloadAll();
+
+        assertThat(script.state().scrub().lost()).isEmpty();
+        assertThat(script.disks.get("far").list("archive")).isEqualTo(script.disks.get("near").list("archive"));
     }
 
     @Test

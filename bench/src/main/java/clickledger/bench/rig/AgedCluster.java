@@ -75,7 +75,7 @@ final class AgedCluster implements AutoCloseable {
 
     private static void markAsFull(OffloadStores buckets) throws IOException {
         for (OffloadStore bucket : buckets.each()) {
-            bucket.mark();
+            bucket.mark(Fabricator.BUCKET_MARK);
             bucket.disconnect();
         }
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.offload;
 
+import java.util.ArrayList;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -24,7 +25,6 @@ final class BucketScrub {
     static final long FILL_STEP_BYTES = 1L << 30;
 
     private static final long REST_MS = Duration.ofDays(30).toMillis();
-    private static final int MAX_LOST = 20;
 
     /** What a file counts for at least, since it costs requests. */
     private static final long LEAST_BYTES = 256 << 10;
@@ -48,11 +48,11 @@ final class BucketScrub {
     Offloaded.Scrub goOn(Offloaded state, long nowMs, long bytes) throws IOException {
         Offloaded.Scrub at = state.scrub();
         Set<Offloaded.LostFile> lost = new LinkedHashSet<>();
-        for (Offloaded.LostFile earlier : at.lost()) {
+        for (Offloaded.LostFile earlier : stillNeeded(at.lost())) {
             check(earlier.shard(), earlier.file(), lost);
         }
         // More may have been lost than are noted.
-        boolean startsAgain = (at.lost().size() == MAX_LOST && lost.size() < MAX_LOST)
+        boolean startsAgain = (at.lost().size() == Offloaded.Scrub.MAX_LOST && lost.size() < Offloaded.Scrub.MAX_LOST)
                 || (at.endedAtMs() != 0 && nowMs - at.endedAtMs() >= REST_MS);
         if (at.endedAtMs() != 0 && !startsAgain) {
             return new Offloaded.Scrub(at.stores(), "", at.endedAtMs(), List.copyOf(lost));
@@ -68,13 +68,25 @@ final class BucketScrub {
         return new Offloaded.Scrub(at.stores(), "", nowMs, List.copyOf(lost));
     }
 
+    /** A replica with an old disk reports runs that were merged into others before those were offloaded. */
+    private List<Offloaded.LostFile> stillNeeded(List<Offloaded.LostFile> reported) throws IOException {
+        List<Offloaded.LostFile> needed = new ArrayList<>(reported);
+        for (ShardId shard : reported.stream().map(Offloaded.LostFile::shard).distinct().toList()) {
+            if (shard.kind() == ShardId.Kind.LEDGER) {
+                List<FileRef> runs = replicas.checkpoint(shard).files();
+                needed.removeIf(lost -> lost.shard().equals(shard) && !runs.contains(lost.file()));
+            }
+        }
+        return needed;
+    }
+
     /** A part that no replica gives is noted too, so that its files are read once it is back. */
     private void check(ShardId shard, FileRef file, Set<Offloaded.LostFile> lost) throws IOException {
         readBytes += stores.each().size() * Math.max(file.sizeBytes(), LEAST_BYTES);
         boolean sound = CheckpointPart.isPart(file)
                 ? checkNamedBy(shard, file, lost)
                 : stores.mend(shard, file) || replicas.upload(shard, file);
-        if (!sound && lost.size() < MAX_LOST) {
+        if (!sound && lost.size() < Offloaded.Scrub.MAX_LOST) {
             lost.add(new Offloaded.LostFile(shard, file));
         }
     }

@@ -77,6 +77,7 @@ public final class OffloadService implements AutoCloseable {
     private final OffloadTier tier;
     private final BooleanSupplier leads;
     private final Offloader offloader;
+    private final Offloader.Control control;
     private final long scrubBytesPerSecond;
     private final Chore looks = new Chore("cannot use a bucket");
     private final Chore offloads = new Chore("cannot offload now");
@@ -96,6 +97,7 @@ public final class OffloadService implements AutoCloseable {
                 config.settings().get(Setting.RETENTION_HOT),
                 LedgerLimits.DEFAULT,
                 new SecureRandom().nextLong());
+        control = new NodeBackupSource(config.spec(), shards, config.nodeId(), () -> !closed)::askControl;
         scrubBytesPerSecond = config.settings().get(Setting.SCRUB_RATE);
     }
 
@@ -135,13 +137,13 @@ public final class OffloadService implements AutoCloseable {
 
     private boolean look() throws IOException {
         for (OffloadStore store : tier.stores().each()) {
-            boolean wasFull = tier.known().stores().contains(store.address());
-            if (!store.isMarked() && wasFull) {
+            Offloaded known = tier.known();
+            if (store.readMark().filter(known.marks()::contains).isEmpty() && known.stores().contains(store.address())) {
                 throw new IOException(store.address() + " has been emptied");
             }
         }
         answeredAtNs = System.nanoTime();
-        tier.reader().mendDoubted();
+        tier.reader().mendDoubted(lost -> Offloader.reportLost(control, lost));
         return false;
     }
 

@@ -1,5 +1,7 @@
 package clickledger.cluster.offload;
 
+import java.util.UUID;
+import java.util.Optional;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
@@ -45,6 +47,7 @@ public final class Offloader {
     private final ReplicaFiles replicas;
     private final BucketScrub scrub;
     private boolean seenApart;
+    private long marksMade;
 
     /** A ledger's checkpoints are large, so once they have no run that is due, they are left alone until the next day is. */
     private int noRunsThrough = -1;
@@ -77,7 +80,7 @@ public final class Offloader {
             return true;
         }
         if (!state.stores().containsAll(stores.addresses())) {
-            return change(state, fill(state));
+            return change(control, state, fill(state));
         }
         int due = Math.min(
                         cluster.spec().calendar().firstUncutPeriod(nowMs() - hotMs),
@@ -86,7 +89,7 @@ public final class Offloader {
         if (due < cluster.spec().firstPeriod() || (due == noRunsThrough && due <= state.throughPeriod())) {
             return false;
         }
-        return change(state, due > state.throughPeriod() ? offloadDay(state, due) : offloadRuns(state, due));
+        return change(control, state, due > state.throughPeriod() ? offloadDay(state, due) : offloadRuns(state, due));
     }
 
     /** Goes on with the cluster's scrub for about so many bytes, and gives how many it read. */
@@ -94,37 +97,32 @@ public final class Offloader {
         Offloaded state = control.ask(new Offloaded.Read());
         long before = scrub.readBytes();
         if (state.scrub().stores().equals(stores.addresses())) {
-            change(state, state.with(state.stores(), scrub.goOn(state, nowMs(), bytes)));
+            change(control, state, state.with(state.stores(), scrub.goOn(state, nowMs(), bytes)));
         }
         return scrub.readBytes() - before;
     }
 
-    /** A bucket is marked only once the log has stopped counting on it, so that an emptied one can't pass for full. */
+    /** Has the scrub take these files up at once, which also asks the replicas for them. For any node. */
+    public static void reportLost(Control control, List<Offloaded.LostFile> files) {
+        Offloaded state = control.ask(new Offloaded.Read());
+        change(control, state, state.with(state.stores(), state.scrub().withLost(files)));
+    }
+
+    /** A mark alone proves nothing: another cluster that shares an emptied bucket marks it, and fills in only its own files. */
     private boolean meetsNewStore(Offloaded state) throws IOException {
         if (!seenApart) {
             stores.each().getFirst().requireApartFrom(stores.each().getLast(), nonce);
             seenApart = true;
         }
-        List<OffloadStore> blank = new ArrayList<>();
-        List<String> full = new ArrayList<>(state.stores());
+        List<Offloaded.Mark> marks = new ArrayList<>();
         for (OffloadStore store : stores.each()) {
-            if (!store.isMarked()) {
-                blank.add(store);
-                full.remove(store.address());
-            }
+            Optional<Offloaded.Mark> found = store.readMark();
+            marks.add(found.isPresent() ? found.get() : store.mark(new UUID(nonce, marksMade++).toString()));
         }
-        if (blank.isEmpty() && state.scrub().stores().equals(stores.addresses())) {
+        if (state.marks().containsAll(marks) && state.scrub().stores().equals(stores.addresses())) {
             return false;
         }
-        change(
-                state,
-                state.with(
-                        full,
-                        Offloaded.Scrub.of(stores.addresses(), state.scrub().lost())));
-        for (OffloadStore store : blank) {
-            store.mark();
-        }
-        return true;
+        return change(control, state, state.meeting(marks));
     }
 
     /** A file that is lost for good must not stop all offloading, but two wrong URLs must. */
@@ -186,7 +184,7 @@ public final class Offloader {
     }
 
     /** Says whether that was a change. */
-    private boolean change(Offloaded from, Offloaded to) {
+    private static boolean change(Control control, Offloaded from, Offloaded to) {
         if (!from.equals(to) && !control.ask(new Offloaded.Change(from, to)).equals(to)) {
             throw new CancellationException("another node has offloaded meanwhile");
         }

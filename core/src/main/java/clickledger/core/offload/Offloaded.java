@@ -1,5 +1,6 @@
 package clickledger.core.offload;
 
+import java.util.stream.Stream;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
@@ -15,10 +16,11 @@ import java.util.stream.IntStream;
  * @param throughPeriod it covers the files that the parts of all days up to this one name, in every click shard
  * @param throughPublishes by ledger shard, the last publish of the runs that it covers
  * @param stores the addresses of the buckets that are known to have been given all those files
+ * @param marks by which it has known those buckets, and the scrub's. One that has another mark now has been emptied since
  */
 @Format(value = "offload.state", since = 3)
-public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<String> stores, Scrub scrub) {
-    public static final Offloaded NONE = new Offloaded(-1, List.of(), List.of(), Scrub.of(List.of(), List.of()));
+public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<String> stores, List<Mark> marks, Scrub scrub) {
+    public static final Offloaded NONE = new Offloaded(-1, List.of(), List.of(), List.of(), Scrub.of(List.of(), List.of()));
 
     /** Asks the control shard's leader. */
     @Format(value = "offload.read", since = 3)
@@ -27,6 +29,9 @@ public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<Str
     /** Also the log entry. It has no effect unless the state is still {@code from}. The answer is the state after it. */
     @Format(value = "offload.change", since = 3)
     public record Change(Offloaded from, Offloaded to) implements Request<Offloaded> {}
+
+    /** Whichever cluster finds a bucket empty gives it a new {@code id}. */
+    public record Mark(String store, String id) {}
 
     /** One that neither bucket has whole. */
     public record LostFile(ShardId shard, FileRef file) {}
@@ -38,9 +43,16 @@ public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<Str
      * @param endedAtMs 0 while it goes on
      */
     public record Scrub(List<String> stores, String after, long endedAtMs, List<LostFile> lost) {
+        /** Further ones are met again in a new pass. */
+        public static final int MAX_LOST = 20;
+
         /** A new pass. */
         public static Scrub of(List<String> stores, List<LostFile> lost) {
             return new Scrub(stores, "", 0, lost);
+        }
+
+        public Scrub withLost(List<LostFile> more) {
+            return new Scrub(stores, after, endedAtMs, Stream.concat(lost.stream(), more.stream()).distinct().limit(MAX_LOST).toList());
         }
     }
 
@@ -64,18 +76,32 @@ public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<Str
     }
 
     public Offloaded withDaysThrough(int period) {
-        return new Offloaded(Math.max(period, throughPeriod), throughPublishes, stores, scrub);
+        return new Offloaded(Math.max(period, throughPeriod), throughPublishes, stores, marks, scrub);
     }
 
     public Offloaded withRunsThrough(int ledger, long publish) {
         List<Long> publishes = IntStream.range(0, Math.max(ledger + 1, throughPublishes.size()))
                 .mapToObj(index -> Math.max(throughPublish(index), index == ledger ? publish : -1))
                 .toList();
-        return new Offloaded(throughPeriod, publishes, stores, scrub);
+        return new Offloaded(throughPeriod, publishes, stores, marks, scrub);
     }
 
     public Offloaded with(List<String> newStores, Scrub newScrub) {
-        return new Offloaded(throughPeriod, throughPublishes, newStores, newScrub);
+        return new Offloaded(throughPeriod, throughPublishes, newStores, marks, newScrub);
+    }
+
+    /** It begins a new pass over the buckets that have these marks, and stops counting on one that it has known by another. */
+    public Offloaded meeting(List<Mark> found) {
+        List<String> addresses = found.stream().map(Mark::store).sorted().toList();
+        List<Mark> full = marks.stream()
+                .filter(mark -> stores.contains(mark.store()) && (found.contains(mark) || !addresses.contains(mark.store())))
+                .toList();
+        return new Offloaded(
+                throughPeriod,
+                throughPublishes,
+                full.stream().map(Mark::store).sorted().toList(),
+                Stream.concat(full.stream(), found.stream()).distinct().toList(),
+                Scrub.of(addresses, scrub.lost()));
     }
 
     /** This, but covering all that the other does too. */

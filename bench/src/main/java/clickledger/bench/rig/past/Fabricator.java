@@ -32,6 +32,9 @@ import java.util.stream.Stream;
  * What is older than the node's {@code retention.hot} lies in its cold folder. Nothing is synced.
  */
 public final class Fabricator {
+    /** The past counts on buckets that have this mark. */
+    public static final String BUCKET_MARK = "fabricated";
+
     private static final ShardId CLICKS = ShardId.click(0);
     private static final ShardId LEDGER = ShardId.ledger(0);
     private static final int THREADS = 2;
@@ -55,6 +58,7 @@ public final class Fabricator {
                 ? Offloaded.NONE
                 : Offloaded.NONE
                         .withDaysThrough(past.period(past.firstRealDay() - 1))
+                        .meeting(buckets.stream().map(bucket -> new Offloaded.Mark(bucket, BUCKET_MARK)).toList())
                         .with(buckets, new Offloaded.Scrub(buckets, "", past.endMs(), List.of()));
     }
 

@@ -1,5 +1,7 @@
 package clickledger.cluster.files.offload;
 
+import clickledger.core.offload.Offloaded;
+import java.util.function.Consumer;
 import clickledger.cluster.machine.Disk;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -118,18 +120,20 @@ public final class OffloadReader {
         return Done.DONE;
     }
 
-    /** Once both buckets answer, it mends the copies that reads have found bad. One call at a time. */
-    public void mendDoubted() throws IOException {
+    /** Once both buckets answer, it mends the copies that were found bad, and reports the files that neither has. One call at a time. */
+    public void mendDoubted(Consumer<List<Offloaded.LostFile>> report) throws IOException {
         List<Doubted> due = new ArrayList<>(doubted);
+        List<Offloaded.LostFile> lost = new ArrayList<>();
         for (Doubted next : due) {
             if (stores.mend(next.shard(), next.file())) {
                 doubted.remove(next);
+            } else {
+                lost.add(new Offloaded.LostFile(next.shard(), next.file()));
             }
         }
-        due.retainAll(doubted);
-        if (!due.isEmpty()) {
-            throw new IOException("neither bucket gives a sound copy of "
-                    + due.getFirst().file().name());
+        if (!lost.isEmpty()) {
+            report.accept(lost);
+            doubted.removeAll(due);
         }
     }
 

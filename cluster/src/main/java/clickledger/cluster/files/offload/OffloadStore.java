@@ -1,5 +1,6 @@
 package clickledger.cluster.files.offload;
 
+import clickledger.core.offload.Offloaded;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.machine.UnreadableException;
@@ -46,15 +47,15 @@ public final class OffloadStore {
         return address;
     }
 
-    /** Whether it has been {@link #mark marked}, and not emptied since. After a failure the credentials are read anew. */
-    public boolean isMarked() throws IOException {
+    /** Nothing unless it has been {@link #mark marked} since it was last empty. After a failure the credentials are read anew. */
+    public Optional<Offloaded.Mark> readMark() throws IOException {
         if (unansweredSinceNs == null) {
             unansweredSinceNs = System.nanoTime();
         }
         try {
-            boolean marked = blobs().get(MARK).isPresent();
+            Optional<byte[]> content = blobs().get(MARK);
             unansweredSinceNs = null;
-            return marked;
+            return content.flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines().findFirst()).map(id -> new Offloaded.Mark(address, id));
         } catch (IOException e) {
             disconnect();
             throw e;
@@ -75,15 +76,17 @@ public final class OffloadStore {
         }
     }
 
-    public void mark() throws IOException {
+    /** The id must never have been used before. */
+    public Offloaded.Mark mark(String id) throws IOException {
         blobs().put(
                         MARK,
-                        "Billing data that no node has any more. Delete nothing here.\n"
+                        (id + "\nBilling data that no node has any more. Delete nothing here.\n")
                                 .getBytes(StandardCharsets.UTF_8));
         if (blobs().putIfAbsent(MARK, new byte[0])) {
             blobs().delete(MARK);
             throw new IOException(address + " ignores If-None-Match, so one writer could replace another's objects");
         }
+        return new Offloaded.Mark(address, id);
     }
 
     /** Two addresses may lead to one place. */
@@ -106,6 +109,27 @@ public final class OffloadStore {
     boolean shows(ShardId shard, FileRef file) throws IOException {
         Optional<Receipt> receipt = receipt(shard, file);
         return receipt.isPresent() && blobs().sizeBytes(receipt.get().objectKey(shard)) == file.sizeBytes();
+    }
+
+    /** Whether it has a receipt for the file, and gives all its bytes. */
+    boolean gives(ShardId shard, FileRef file) throws IOException {
+        Optional<Receipt> receipt = receipt(shard, file);
+        return receipt.isPresent() && holds(shard, receipt.get());
+    }
+
+    /** Works the receipt out from the object, which must have the hash that its key names. */
+    Optional<Receipt> receiptFromObject(ShardId shard, FileRef file) throws IOException {
+        for (String key : Receipt.possibleKeys(blobs(), shard, file)) {
+            try {
+                Receipt receipt = Receipt.of(file, out -> blobs().download(key, file, out), OutputStream.nullOutputStream());
+                if (receipt.describes(file) && receipt.objectKey(shard).equals(key)) {
+                    return Optional.of(receipt);
+                }
+            } catch (DamagedFileException | UnreadableException _) {
+                // It may be another history's run of that name.
+            }
+        }
+        return Optional.empty();
     }
 
     /** Reads its copy through, replaces it from the source if need be, and reads that back. Says whether it had to. */

@@ -34,14 +34,17 @@ public record OffloadStores(List<OffloadStore> each) {
 
     /** Reads both copies through, and replaces a bad one by the other. It says no if neither is sound. */
     public boolean mend(ShardId shard, FileRef file) throws IOException {
+        Optional<Receipt> receipt = Optional.empty();
         for (OffloadStore store : each) {
-            Optional<Receipt> receipt = store.receipt(shard, file);
-            if (receipt.isPresent()) {
-                return mend(shard, receipt.get(), each.getFirst(), each.getLast())
-                        && mend(shard, receipt.get(), each.getLast(), each.getFirst());
-            }
+            receipt = receipt.isPresent() ? receipt : store.receipt(shard, file);
         }
-        return false;
+        // A copy that an operator puts back from a backup has no receipt.
+        for (OffloadStore store : each) {
+            receipt = receipt.isPresent() ? receipt : store.receiptFromObject(shard, file);
+        }
+        return receipt.isPresent()
+                && mend(shard, receipt.get(), each.getFirst(), each.getLast())
+                && mend(shard, receipt.get(), each.getLast(), each.getFirst());
     }
 
     private static boolean mend(ShardId shard, Receipt receipt, OffloadStore store, OffloadStore other)

@@ -89,23 +89,23 @@ public final class OffloadTier {
         return reader;
     }
 
-    /** Whether this node's own two buckets are the cluster's, and it sees the file in both. It waits for them. */
+    /**
+     * Whether this node's own two buckets are the cluster's, one gives it the whole file, and the other shows it. The upload may be
+     * long ago, and this copy the last sound one. It waits for them.
+     */
     public boolean mayDelete(ShardId shard, FileRef file) {
         if (stores.each().size() != 2 || !known.stores().containsAll(stores.addresses())) {
             return false;
         }
-        for (OffloadStore store : stores.each()) {
-            try {
-                if (!store.shows(shard, file)) {
-                    reader.doubt(shard, file);
-                    return false;
-                }
-            } catch (IOException e) {
-                LOG.debug("{} stays for now, and the status says why: {}", file.name(), e.getMessage());
-                return false;
+        try {
+            if (stores.each().getLast().shows(shard, file) && stores.each().getFirst().gives(shard, file)) {
+                return true;
             }
+            reader.doubt(shard, file);
+        } catch (IOException e) {
+            LOG.debug("{} stays for now, and the status says why: {}", file.name(), e.getMessage());
         }
-        return true;
+        return false;
     }
 
     /** A control shard that was put back may know less, but the files that have gone don't come back by that. */

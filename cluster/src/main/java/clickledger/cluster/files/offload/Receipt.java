@@ -44,6 +44,16 @@ public record Receipt(FileRef file, String sha256, List<String> pieces) {
         return folderOf(shard) + (shard.kind() == ShardId.Kind.CLICK ? "" : sha256 + "-") + file.name();
     }
 
+    /** Where the file may lie, for one who lacks its receipt. */
+    static List<String> possibleKeys(BlobStore store, ShardId shard, FileRef file) throws IOException {
+        return shard.kind() == ShardId.Kind.CLICK
+                ? List.of(folderOf(shard) + file.name())
+                : store.list(shard.toString()).stream()
+                        .filter(name -> name.endsWith("-" + file.name()))
+                        .map(name -> folderOf(shard) + name)
+                        .toList();
+    }
+
     /** Whether it is of that file, as far as the reference tells. */
     public boolean describes(FileRef wanted) {
         return file.equals(wanted)

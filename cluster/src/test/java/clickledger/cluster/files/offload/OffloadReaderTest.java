@@ -1,5 +1,9 @@
 package clickledger.cluster.files.offload;
 
+import java.util.List;
+import clickledger.core.offload.Offloaded;
+import java.util.Optional;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -81,13 +85,32 @@ class OffloadReaderTest {
     void aWrongCopyIsNeverGivenAndIsMended() throws IOException {
         Files.write(object("near"), new byte[content.length]);
         assertThat(firstOfPiece(0)).isEqualTo(content[0]);
-        reader.mendDoubted();
+        List<Offloaded.LostFile> lost = new ArrayList<>();
+        reader.mendDoubted(lost::addAll);
+        assertThat(lost).isEmpty();
         assertThat(object("near")).hasBinaryContent(content);
 
         Files.write(object("near"), new byte[content.length]);
         Files.delete(object("far"));
         assertThatThrownBy(() -> firstOfPiece(1)).isInstanceOf(Refusal.class);
-        assertThatThrownBy(reader::mendDoubted).hasMessageContaining("neither bucket");
+        reader.mendDoubted(lost::addAll);
+        assertThat(lost).containsExactly(new Offloaded.LostFile(SHARD, receipt.file()));
+    }
+
+    @Test
+    void aRunWithNoReceiptIsTakenOnlyUnderItsOwnHash() throws IOException {
+        for (String address : List.of("near", "far")) {
+            Files.delete(folder.resolve(address).resolve(Receipt.keyOf(SHARD, receipt.file())));
+            Files.delete(object(address));
+        }
+        Files.write(object("far").resolveSibling("0".repeat(64) + "-" + receipt.file().name()), content);
+        assertThat(stores.mend(SHARD, receipt.file())).isFalse();
+
+        Files.write(object("far"), content);
+
+        assertThat(stores.mend(SHARD, receipt.file())).isTrue();
+        assertThat(object("near")).hasBinaryContent(content);
+        assertThat(firstOfPiece(0)).isEqualTo(content[0]);
     }
 
     @Test
@@ -104,14 +127,14 @@ class OffloadReaderTest {
     void aQueryGivesUpOnABucketThatHangsAndLaterOnesAskTheOther() throws Exception {
         hanging.add("near");
         assertThatThrownBy(() -> ColdCalls.impatiently(() -> firstOfPiece(0))).hasMessageContaining("being fetched");
-        FutureTask<Boolean> look = new FutureTask<>(stores.each().getFirst()::isMarked);
+        FutureTask<Optional<Offloaded.Mark>> look = new FutureTask<>(stores.each().getFirst()::readMark);
         Thread.startVirtualThread(look);
         await().until(stores.each().getFirst()::isAiling);
 
         assertThat(firstOfPiece(1)).isEqualTo(content[Receipt.PIECE_BYTES]);
 
         recovery.complete(Done.DONE);
-        assertThat(look.get()).isFalse();
+        assertThat(look.get()).isEmpty();
         assertThat(firstOfPiece(0)).isEqualTo(content[0]);
     }
 
