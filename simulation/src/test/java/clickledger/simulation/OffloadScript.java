@@ -128,7 +128,8 @@ final class OffloadScript implements Buckets {
 
     /** As a node does when neither bucket gives it the file. */
     void reportLost(ShardId shard, FileRef file) {
-        Offloader.reportLost(new SimulatedBackupSource(schedule, 0)::askControl, List.of(new Offloaded.LostFile(shard, file)));
+        Offloader.reportLost(
+                new SimulatedBackupSource(schedule, 0)::askControl, List.of(new Offloaded.LostFile(shard, file)));
     }
 
     Offloaded state() {

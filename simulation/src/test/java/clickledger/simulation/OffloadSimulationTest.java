@@ -1,6 +1,5 @@
 package clickledger.simulation;
 
-import clickledger.core.io.FileRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.offload.Offloader;
 import clickledger.core.backup.Gap;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.offload.Offloaded;
@@ -262,7 +262,8 @@ class OffloadSimulationTest {
         script.offloadAll();
 
         assertThat(script.state().scrub().lost()).isEmpty();
-        assertThat(script.disks.get("far").list("archive")).isEqualTo(script.disks.get("near").list("archive"));
+        assertThat(script.disks.get("far").list("archive"))
+                .isEqualTo(script.disks.get("near").list("archive"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package clickledger.backup;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cli.local.LocalCluster;
@@ -11,6 +12,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.blob.S3BlobStore;
 import clickledger.cluster.config.BucketUrl;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.contract.Api;
 import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
@@ -88,12 +90,23 @@ class OffloadTest {
 
                 rebuildANodeWithoutBuckets(cluster, near, far);
                 mendsAWrongCopy(url);
+                namesALostFileUntilItIsPutBack(url, mirror);
                 assertThat(readOldDay(cluster.client())).isEqualTo(answers);
                 clickledger("backup --dir", directory, "--out", backups).succeeded();
                 sendRecent(cluster.client());
             }
             near.kill();
             restoreAndReplay(backups, mirror, answers);
+        }
+    }
+
+    /** A failed look at a bucket closes its client under the other threads. */
+    @Test
+    void aCallAfterTheCloseFailsLikeAnyOther() throws IOException {
+        try (Minio minio = new Minio(folder)) {
+            S3BlobStore store = new S3BlobStore(BucketUrl.parse(minio.url("bills")));
+            store.close();
+            assertThatIOException().isThrownBy(() -> store.get("any")).withMessageContaining("was closed");
         }
     }
 
@@ -160,19 +173,52 @@ class OffloadTest {
             byte[] sound = store.get(key).orElseThrow();
             assertThat(sound.length).isGreaterThan(1 << 20);
             store.put(key, new byte[100]);
-            // A node that has the file in its cache would not ask the bucket.
-            for (int node = 1; node <= 3; node++) {
-                try (Stream<Path> cached = Files.list(directory.resolve("node-" + node + "/data/offload-cache"))) {
-                    for (Path entry : cached.toList()) {
-                        Files.delete(entry);
-                    }
-                }
-            }
+            emptyCaches();
 
             exportAndVerify();
 
             eventually(() -> assertThat(Arrays.equals(store.get(key).orElseThrow(), sound))
                     .isTrue());
+        }
+    }
+
+    private void namesALostFileUntilItIsPutBack(String url, String mirror) throws IOException {
+        try (S3BlobStore near = new S3BlobStore(BucketUrl.parse(url));
+                S3BlobStore far = new S3BlobStore(BucketUrl.parse(mirror))) {
+            String name = near.list("archive").getFirst();
+            byte[] sound = near.get("archive/" + name).orElseThrow();
+            for (S3BlobStore store : List.of(near, far)) {
+                store.delete("archive/" + name);
+                store.delete(
+                        "receipts/archive/" + store.list("receipts/archive").getFirst());
+            }
+            emptyCaches();
+            LocalCluster local = LocalCluster.open(directory);
+            assertThat(new Api(
+                                    local.node(1).url(),
+                                    Files.readString(directory.resolve("admin.token"))
+                                            .strip())
+                            .get("/v1/archive/click-0/" + name)
+                            .status())
+                    .isEqualTo(503);
+            eventually(() ->
+                    assertThat(Command.run(directory, "status").out()).contains("no sound copy is found of " + name));
+
+            far.put("archive/" + name, sound);
+
+            awaitHealth();
+            assertThat(near.sizeBytes("archive/" + name)).isEqualTo(sound.length);
+        }
+    }
+
+    /** A node that has a file in its cache would not ask the bucket. */
+    private void emptyCaches() throws IOException {
+        for (int node = 1; node <= 3; node++) {
+            try (Stream<Path> cached = Files.list(directory.resolve("node-" + node + "/data/offload-cache"))) {
+                for (Path entry : cached.toList()) {
+                    Files.delete(entry);
+                }
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -189,6 +190,8 @@ public final class S3BlobStore implements BlobStore {
             return request.get();
         } catch (SdkException | UncheckedIOException e) {
             throw failure(key, e);
+        } catch (RejectedExecutionException e) {
+            throw new IOException("cannot use " + describe(key) + ": the connection was closed", e);
         }
     }
 

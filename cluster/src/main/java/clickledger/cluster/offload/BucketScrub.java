@@ -1,6 +1,5 @@
 package clickledger.cluster.offload;
 
-import java.util.ArrayList;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -9,6 +8,7 @@ import clickledger.core.replica.ShardId;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,8 @@ final class BucketScrub {
     /** A replica with an old disk reports runs that were merged into others before those were offloaded. */
     private List<Offloaded.LostFile> stillNeeded(List<Offloaded.LostFile> reported) throws IOException {
         List<Offloaded.LostFile> needed = new ArrayList<>(reported);
-        for (ShardId shard : reported.stream().map(Offloaded.LostFile::shard).distinct().toList()) {
+        for (ShardId shard :
+                reported.stream().map(Offloaded.LostFile::shard).distinct().toList()) {
             if (shard.kind() == ShardId.Kind.LEDGER) {
                 List<FileRef> runs = replicas.checkpoint(shard).files();
                 needed.removeIf(lost -> lost.shard().equals(shard) && !runs.contains(lost.file()));

@@ -138,7 +138,8 @@ public final class OffloadService implements AutoCloseable {
     private boolean look() throws IOException {
         for (OffloadStore store : tier.stores().each()) {
             Offloaded known = tier.known();
-            if (store.readMark().filter(known.marks()::contains).isEmpty() && known.stores().contains(store.address())) {
+            if (store.readMark().filter(known.marks()::contains).isEmpty()
+                    && known.stores().contains(store.address())) {
                 throw new IOException(store.address() + " has been emptied");
             }
         }

@@ -1,7 +1,5 @@
 package clickledger.cluster.offload;
 
-import java.util.UUID;
-import java.util.Optional;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 
 /**

@@ -1,6 +1,5 @@
 package clickledger.core.offload;
 
-import java.util.stream.Stream;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
@@ -9,6 +8,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which files have left the replicas for the two buckets. The control shard holds it, and what it covers only grows.
@@ -19,8 +19,10 @@ import java.util.stream.IntStream;
  * @param marks by which it has known those buckets, and the scrub's. One that has another mark now has been emptied since
  */
 @Format(value = "offload.state", since = 3)
-public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<String> stores, List<Mark> marks, Scrub scrub) {
-    public static final Offloaded NONE = new Offloaded(-1, List.of(), List.of(), List.of(), Scrub.of(List.of(), List.of()));
+public record Offloaded(
+        int throughPeriod, List<Long> throughPublishes, List<String> stores, List<Mark> marks, Scrub scrub) {
+    public static final Offloaded NONE =
+            new Offloaded(-1, List.of(), List.of(), List.of(), Scrub.of(List.of(), List.of()));
 
     /** Asks the control shard's leader. */
     @Format(value = "offload.read", since = 3)
@@ -52,7 +54,14 @@ public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<Str
         }
 
         public Scrub withLost(List<LostFile> more) {
-            return new Scrub(stores, after, endedAtMs, Stream.concat(lost.stream(), more.stream()).distinct().limit(MAX_LOST).toList());
+            return new Scrub(
+                    stores,
+                    after,
+                    endedAtMs,
+                    Stream.concat(lost.stream(), more.stream())
+                            .distinct()
+                            .limit(MAX_LOST)
+                            .toList());
         }
     }
 
@@ -94,7 +103,8 @@ public record Offloaded(int throughPeriod, List<Long> throughPublishes, List<Str
     public Offloaded meeting(List<Mark> found) {
         List<String> addresses = found.stream().map(Mark::store).sorted().toList();
         List<Mark> full = marks.stream()
-                .filter(mark -> stores.contains(mark.store()) && (found.contains(mark) || !addresses.contains(mark.store())))
+                .filter(mark ->
+                        stores.contains(mark.store()) && (found.contains(mark) || !addresses.contains(mark.store())))
                 .toList();
         return new Offloaded(
                 throughPeriod,

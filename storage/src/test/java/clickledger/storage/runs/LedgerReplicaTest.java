@@ -149,6 +149,35 @@ class LedgerReplicaTest {
         assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 2);
     }
 
+    /** They may be in a bucket that is down. */
+    @Test
+    void aRecentEntryIsFoundByPeriodTimeOrPositionWithoutTheOldFiles() {
+        for (int i = 1; i <= 8; i++) {
+            send(NOON_MS + i, CLICK);
+        }
+        shard.call(new SaveCheckpoint());
+        shard.loop().run(0);
+        shard.restart();
+        assertThat(shard.files().list()).isNotEmpty().allSatisfy(shard.files()::delete);
+        long laterMs = NOON_MS + 100 * 86_400_000L;
+        int minute = MINUTE + 100 * 1440;
+        Delta today = new Delta(17, 4211, minute, DAY + 100, DeltaRows.ON_TIME, 1, 5000);
+        send(laterMs, today);
+        send(laterMs + 1, today);
+
+        List<LedgerEntry> billed = shard.call(
+                        new EntryReads.ReadEntries(17, null, TimeRange.ALL, DAY + 100, Page.first(10)))
+                .entries();
+        String start = shard.call(new EntryReads.FindFeedStart(laterMs + 1)).cursor();
+
+        assertThat(billed).extracting(LedgerEntry::revision).containsExactly(1L, 2L);
+        assertThat(shard.call(new EntryReads.ReadFeed(new Page(10, start))).entries())
+                .containsExactly(billed.getLast());
+        assertThat(shard.call(new EntryReads.ReadEntriesAt(17, 4211, minute, 0, batches * 100 - 1, 0))
+                        .entries())
+                .containsExactly(billed.getLast());
+    }
+
     @Test
     void norDoesItNeedThatFileBesideAVoidAndARetractionOfAnotherDay() {
         send(NOON_MS + 1, CLICK);

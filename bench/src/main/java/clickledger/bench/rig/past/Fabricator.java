@@ -58,7 +58,9 @@ public final class Fabricator {
                 ? Offloaded.NONE
                 : Offloaded.NONE
                         .withDaysThrough(past.period(past.firstRealDay() - 1))
-                        .meeting(buckets.stream().map(bucket -> new Offloaded.Mark(bucket, BUCKET_MARK)).toList())
+                        .meeting(buckets.stream()
+                                .map(bucket -> new Offloaded.Mark(bucket, BUCKET_MARK))
+                                .toList())
                         .with(buckets, new Offloaded.Scrub(buckets, "", past.endMs(), List.of()));
     }
 

@@ -1,10 +1,9 @@
 package clickledger.cluster.files.offload;
 
-import clickledger.core.offload.Offloaded;
-import java.util.function.Consumer;
 import clickledger.cluster.machine.Disk;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -25,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**

@@ -1,6 +1,5 @@
 package clickledger.cluster.files.offload;
 
-import clickledger.core.offload.Offloaded;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.machine.UnreadableException;
@@ -8,6 +7,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Sha256;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
@@ -55,7 +55,9 @@ public final class OffloadStore {
         try {
             Optional<byte[]> content = blobs().get(MARK);
             unansweredSinceNs = null;
-            return content.flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines().findFirst()).map(id -> new Offloaded.Mark(address, id));
+            return content.flatMap(bytes ->
+                            new String(bytes, StandardCharsets.UTF_8).lines().findFirst())
+                    .map(id -> new Offloaded.Mark(address, id));
         } catch (IOException e) {
             disconnect();
             throw e;
@@ -121,7 +123,8 @@ public final class OffloadStore {
     Optional<Receipt> receiptFromObject(ShardId shard, FileRef file) throws IOException {
         for (String key : Receipt.possibleKeys(blobs(), shard, file)) {
             try {
-                Receipt receipt = Receipt.of(file, out -> blobs().download(key, file, out), OutputStream.nullOutputStream());
+                Receipt receipt =
+                        Receipt.of(file, out -> blobs().download(key, file, out), OutputStream.nullOutputStream());
                 if (receipt.describes(file) && receipt.objectKey(shard).equals(key)) {
                     return Optional.of(receipt);
                 }

@@ -98,7 +98,8 @@ public final class OffloadTier {
             return false;
         }
         try {
-            if (stores.each().getLast().shows(shard, file) && stores.each().getFirst().gives(shard, file)) {
+            if (stores.each().getLast().shows(shard, file)
+                    && stores.each().getFirst().gives(shard, file)) {
                 return true;
             }
             reader.doubt(shard, file);

@@ -1,9 +1,5 @@
 package clickledger.cluster.files.offload;
 
-import java.util.List;
-import clickledger.core.offload.Offloaded;
-import java.util.Optional;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,8 +8,10 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.WatchedCalls;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -23,7 +21,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -103,7 +104,10 @@ class OffloadReaderTest {
             Files.delete(folder.resolve(address).resolve(Receipt.keyOf(SHARD, receipt.file())));
             Files.delete(object(address));
         }
-        Files.write(object("far").resolveSibling("0".repeat(64) + "-" + receipt.file().name()), content);
+        Files.write(
+                object("far")
+                        .resolveSibling("0".repeat(64) + "-" + receipt.file().name()),
+                content);
         assertThat(stores.mend(SHARD, receipt.file())).isFalse();
 
         Files.write(object("far"), content);
@@ -111,6 +115,24 @@ class OffloadReaderTest {
         assertThat(stores.mend(SHARD, receipt.file())).isTrue();
         assertThat(object("near")).hasBinaryContent(content);
         assertThat(firstOfPiece(0)).isEqualTo(content[0]);
+    }
+
+    /** Buckets keep these keys for ever, so they are a stored format. */
+    @Test
+    void theKeysAreThoseOfFormatVersion3() {
+        Receipt run = new Receipt(new FileRef("publishes-1-9.run", 77, -2), "abcd", List.of());
+        Receipt day = new Receipt(new FileRef("attempts-click-0-0000000001-ab.parquet", 5, 10), "abcd", List.of());
+
+        assertThat(List.of(
+                        run.objectKey(SHARD),
+                        Receipt.keyOf(SHARD, run.file()),
+                        day.objectKey(ShardId.click(1)),
+                        Receipt.keyOf(ShardId.click(1), day.file())))
+                .containsExactly(
+                        "ledger-0/abcd-publishes-1-9.run",
+                        "receipts/ledger-0/publishes-1-9.run-77-fffffffe",
+                        "archive/attempts-click-0-0000000001-ab.parquet",
+                        "receipts/archive/attempts-click-0-0000000001-ab.parquet-5-0000000a");
     }
 
     @Test
@@ -127,7 +149,8 @@ class OffloadReaderTest {
     void aQueryGivesUpOnABucketThatHangsAndLaterOnesAskTheOther() throws Exception {
         hanging.add("near");
         assertThatThrownBy(() -> ColdCalls.impatiently(() -> firstOfPiece(0))).hasMessageContaining("being fetched");
-        FutureTask<Optional<Offloaded.Mark>> look = new FutureTask<>(stores.each().getFirst()::readMark);
+        FutureTask<Optional<Offloaded.Mark>> look =
+                new FutureTask<>(stores.each().getFirst()::readMark);
         Thread.startVirtualThread(look);
         await().until(stores.each().getFirst()::isAiling);
 

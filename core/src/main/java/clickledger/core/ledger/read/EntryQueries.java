@@ -17,6 +17,7 @@ import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
@@ -37,10 +38,11 @@ public final class EntryQueries {
         Integer period = request.billingPeriod();
         Selection selection = Selection.of(request.advertiserId(), request.adId(), request.range(), view.lastPublish());
         Place after = new Place(request.advertiserId(), cursor[0], (int) cursor[1], cursor[2]);
-        RowCursor candidates = view.entries(run -> selection.mayBeIn(run) && (period == null || run.mayBill(period)));
-        List<LedgerEntry> found = new Revisions(
-                        view, view.entries(selection::mayBeIn), row -> period == null || row.period == period, after)
-                .collect(candidates, selection::find, limit + 1);
+        Predicate<RunSummary> mayHold = run -> selection.mayBeIn(run) && (period == null || run.mayBill(period));
+        RowCursor history = view.entries(
+                period == null ? mayHold : sharesWindowsWith(view, mayHold).and(selection::mayBeIn));
+        List<LedgerEntry> found = new Revisions(view, history, row -> period == null || row.period == period, after)
+                .collect(view.entries(mayHold), selection::find, limit + 1);
         if (found.size() <= limit) {
             return new Entries(view.watermarkMs(), found, null);
         }
@@ -85,17 +87,17 @@ public final class EntryQueries {
     }
 
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {
-        List<RunSummary> holders = view.runs(run -> holds(run, done, sliceEnd)).stream()
-                .map(SortedRun::summary)
-                .toList();
-        RowCursor history = view.entries(run -> run.firstPublish() <= sliceEnd
-                && holders.stream().anyMatch(holder -> run.overlaps(holder.firstMinute(), holder.lastMinute())));
+        Predicate<RunSummary> holds = run -> run.lastPublish() > done && run.firstPublish() <= sliceEnd;
+        RowCursor history = view.entries(sharesWindowsWith(view, holds).and(run -> run.firstPublish() <= sliceEnd));
         return new Revisions(view, history, row -> row.publish > done && row.publish <= sliceEnd, after)
-                .collect(view.entries(holders::contains), _ -> true, limit);
+                .collect(view.entries(holds), _ -> true, limit);
     }
 
-    private static boolean holds(RunSummary run, long done, long sliceEnd) {
-        return run.lastPublish() > done && run.firstPublish() <= sliceEnd;
+    /** Only such runs can hold earlier revisions of the wanted runs' entries. */
+    private static Predicate<RunSummary> sharesWindowsWith(View view, Predicate<RunSummary> wanted) {
+        List<RunSummary> holders =
+                view.runs(wanted).stream().map(SortedRun::summary).toList();
+        return run -> holders.stream().anyMatch(holder -> run.overlaps(holder.firstMinute(), holder.lastMinute()));
     }
 
     public static EntryReads.FoundEntry entry(View view, ReadEntry request) {
@@ -129,12 +131,16 @@ public final class EntryQueries {
                 true, hasTurn ? ofWindow(view, window, row -> row.publish == found, Integer.MAX_VALUE) : List.of());
     }
 
-    /** The first from a number on that passes a test which all later ones pass too, or one past the last. */
+    /**
+     * The first from a number on that passes a test which all later ones pass too, or one past the last. Old runs may be in a bucket, so
+     * it reads none of them to find a recent publish.
+     */
     private static long firstPublish(View view, long from, LongPredicate passes) {
         long low = from;
         long high = view.lastPublish() + 1;
+        long recent = view.firstPublishSince(view.watermarkMs() - ClickRules.KEY_MEMORY_MS);
         while (low < high) {
-            long middle = (low + high) >>> 1;
+            long middle = low <= recent && recent < high ? recent : (low + high) >>> 1;
             if (passes.test(middle)) {
                 high = middle;
             } else {

@@ -40,6 +40,16 @@ public record View(List<SortedRun> runs, long watermarkMs) {
         return runs.stream().filter(run -> wanted.test(run.summary())).toList();
     }
 
+    /** That of the first run which begins at or after this watermark, or else the last publish. It reads no file. */
+    long firstPublishSince(long sinceMs) {
+        return runs.stream()
+                .map(SortedRun::summary)
+                .filter(run -> run.firstWatermarkMs() >= sinceMs)
+                .mapToLong(RunSummary::firstPublish)
+                .findFirst()
+                .orElse(lastPublish());
+    }
+
     public RowCursor entries(Predicate<RunSummary> wanted) {
         return MergedCursor.over(runs(wanted));
     }
