@@ -1,8 +1,13 @@
 package clickledger.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
 import clickledger.cluster.group.FoundGroup;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
@@ -19,6 +24,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +63,7 @@ final class HandOverScript {
     private final List<Attempt> clicks = new ArrayList<>();
     private final Map<Integer, Shards> routers = new HashMap<>();
     private HandOver.Fence overtaking;
+    private boolean stopsCopyingAtTheOpening;
     private int ids;
 
     /** Refuses some requests until it is opened. */
@@ -190,6 +197,25 @@ final class HandOverScript {
         pass(12_000);
     }
 
+    void stopCopyingAtTheOpening() {
+        stopsCopyingAtTheOpening = true;
+    }
+
+    /** Every node starts again without the locators and runs of verdicts of the parent and the child. */
+    void loseDerivedFiles() {
+        for (Node node : world.nodes()) {
+            List<String> paths = node.dataDisk()
+                    .paths("(%s|%s)/(.*/)?(%s|%s).*"
+                            .formatted(PARENT, CHILD, IdIndex.FILE_PREFIX, VerdictStore.FILE_PREFIX));
+            assertThat(paths).isNotEmpty();
+            node.expectDamage();
+            paths.forEach(path ->
+                    assertThatNoException().isThrownBy(() -> node.dataDisk().delete(path)));
+        }
+        world.nodes().forEach(Node::kill);
+        world.nodes().forEach(Node::start);
+    }
+
     void skip(long byMs) {
         skipTo(schedule.time().nowMs() + byMs);
     }
@@ -272,6 +298,10 @@ final class HandOverScript {
                     && HandOverTampering.holdsAttempts((byte[]) arguments[0])) {
                 var _ = context.log(overtaking);
                 overtaking = null;
+            }
+            if (stopsCopyingAtTheOpening && method.equals("log") && arguments[0] instanceof HandOver.Open) {
+                stopsCopyingAtTheOpening = false;
+                world.nodes().forEach(node -> unableToCopy.add(node.id()));
             }
             if (method.equals("shards") && !tellsFounders) {
                 return Interposer.around(

@@ -3,14 +3,15 @@ package clickledger.simulation;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.simulation.HandOverScript.CHILD;
 import static clickledger.simulation.HandOverScript.PARENT;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.Seed;
 import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.time.AdvanceClock;
 import clickledger.simulation.world.Node;
 
 /** The histories in which a simpler hand-over goes wrong. */
@@ -131,6 +132,10 @@ final class HandOverStory {
         fence.open();
         script.pass(3000);
         script.churnParentsFiles();
+        // The others would rebuild the files that go with that disk, which can take hours at full size.
+        assertThat(script.inspector.ask(CHILD, new HandOver.ReadBirths()).births())
+                .as("opened on one copy")
+                .isEmpty();
         leader.kill();
         leader.mount(leader.newDisk(), leader.configDisk());
         script.unableToCopy.clear();
@@ -149,6 +154,34 @@ final class HandOverStory {
         script.churnParentsFiles();
         script.churnFiles(CHILD, script::moving);
         script.world.node(1).start();
+    }
+
+    static void parentLosesTheSeedsDerivedFiles(HandOverScript script) {
+        fenceAfterAVoid(script);
+        script.loseDerivedFiles();
+    }
+
+    /** The parent has merged the seed's run of verdicts away, so only the seed names it. */
+    static void parentLosesFilesThatOnlyTheSeedNames(HandOverScript script) {
+        fenceAfterAVoid(script);
+        script.churnParentsFiles();
+        script.loseDerivedFiles();
+    }
+
+    /** The opening is logged, and no replica has yet made its first checkpoint from it. */
+    static void bothLoseTheDerivedFilesAtTheOpening(HandOverScript script) {
+        HandOverScript.Gate open = fenceAfterAVoid(script);
+        script.stopCopyingAtTheOpening();
+        open.open();
+        script.pass(2000);
+        script.churnParentsFiles();
+        script.loseDerivedFiles();
+        script.unableToCopy.clear();
+    }
+
+    private static HandOverScript.Gate fenceAfterAVoid(HandOverScript script) {
+        script.sendVoid(script.send(script.moving()));
+        return script.growUpTo(CHILD, HandOver.Open.class);
     }
 
     static void childDeliversLate(HandOverScript script) {

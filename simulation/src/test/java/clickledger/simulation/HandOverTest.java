@@ -15,7 +15,6 @@ import clickledger.cluster.backup.Restore;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.backup.Gap;
 import clickledger.core.backup.Snapshot;
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
 import clickledger.core.clicks.RescuedAttempts;
@@ -32,6 +31,8 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.time.AdvanceClock;
+import clickledger.core.time.GetClusterTime;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Violation;
 import clickledger.simulation.world.World;
@@ -123,8 +124,18 @@ class HandOverTest {
             new Story(
                     "only copy is lost",
                     HandOverStory::onlyCopyIsLost,
-                    List.of(new Bug("open on one copy", HandOverBugs::openOnOneCopy, "LIVE_AFTER_HEALING"))),
+                    List.of(new Bug("open on one copy", HandOverBugs::openOnOneCopy, "opened on one copy"))),
             new Story("replica sleeps through the opening", HandOverStory::replicaSleepsThroughTheOpening, List.of()),
+            new Story(
+                    "parent loses the seed's derived files", HandOverStory::parentLosesTheSeedsDerivedFiles, List.of()),
+            new Story(
+                    "parent loses files that only the seed names",
+                    HandOverStory::parentLosesFilesThatOnlyTheSeedNames,
+                    List.of()),
+            new Story(
+                    "both lose the derived files at the opening",
+                    HandOverStory::bothLoseTheDerivedFilesAtTheOpening,
+                    List.of()),
             new Story(
                     "child delivers late",
                     HandOverStory::childDeliversLate,
@@ -221,6 +232,25 @@ class HandOverTest {
                                         .flatMap(name -> ArchiveNames.storerOf(name).stream())
                                         .collect(Collectors.toSet())
                                         .equals(storers)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRowIsStampedAheadOfAManualClockThatStandsStill(boolean moved) {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        script.grow();
+        Attempt next = moved ? script.moving() : script.staying();
+        script.schedule.writers().sent.add(next);
+
+        Stored stored = script.askThroughANode(PARENT, new StoreAttempts(AttemptRows.pack(List.of(next)), 1))
+                .resultNow();
+
+        assertThat(stored.stampMs())
+                .isEqualTo(script.inspector
+                        .ask(ShardId.CONTROL, new GetClusterTime())
+                        .nowMs());
+        script.end();
     }
 
     @Test

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Each fault strikes while replicas are moving. */
+/** Each fault strikes while replicas or click ids are moving. */
 @Tag("faults")
 @Execution(ExecutionMode.CONCURRENT)
 class MembershipUnderFaultsTest {
@@ -66,6 +66,52 @@ class MembershipUnderFaultsTest {
             trial.machines.resume(3);
             awaitSettled(trial, 3);
         });
+    }
+
+    @Test
+    void aClusterGrowsInNodesAndShardsThroughFaultsAndACut() throws Exception {
+        new Scenario("grow-shards", 903).set("shards", "2").check(trial -> {
+            int fourth = add(trial);
+            add(trial);
+            trial.changeNodes(2, "/v1/shards", "{\"click_shards\": 6}");
+
+            awaitClickShards(trial, 3);
+            trial.machines.kill(1);
+            soon(trial);
+            trial.machines.start(1);
+
+            awaitClickShards(trial, 4);
+            trial.machines.isolate(3);
+            trial.cut();
+            Patience.hold(3000);
+            trial.machines.heal();
+
+            awaitClickShards(trial, 5);
+            trial.machines.pause(1);
+            Patience.hold(3000);
+            trial.machines.resume(1);
+
+            awaitClickShards(trial, 6);
+            trial.changeNodes(2, "/v1/shards", "{\"click_shards\": 7}");
+            soon(trial);
+            trial.machines.destroy(fourth);
+            trial.machines.start(fourth);
+            awaitClickShards(trial, 7);
+            awaitSettled(trial, 2);
+        });
+    }
+
+    /** Returns at some step of the next hand-over, if one is wanted. */
+    private static void awaitClickShards(Trial trial, int count) {
+        Patience.until(
+                "there are " + count + " click shards",
+                () -> trial.endpoint(2)
+                                .get("/v1/nodes")
+                                .required("click_shards")
+                                .asInt()
+                        >= count);
+        trial.note(count + " click shards");
+        soon(trial);
     }
 
     /** Returns once the new node answers, which is when it starts to copy. */

@@ -2,7 +2,6 @@ package clickledger.sealing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
@@ -29,6 +28,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
+import clickledger.core.time.AdvanceClock;
 import clickledger.testkit.ManualLoop;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
@@ -18,6 +17,7 @@ import clickledger.core.sealing.PeriodStatus.State;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
 import clickledger.core.sealing.SealDocument;
+import clickledger.core.time.AdvanceClock;
 import clickledger.core.time.GetClusterTime;
 import clickledger.core.time.SetClock;
 import clickledger.recount.Hashing;

@@ -57,7 +57,7 @@ public final class Inheritance {
     }
 
     /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
-    public CompletableFuture<Done> take(ShardId parent, List<FileRef> listed, boolean urgent) {
+    public CompletableFuture<List<FileRef>> take(ShardId parent, List<FileRef> listed, boolean urgent) {
         return run.inFolder(() -> setParent(parent, urgent)
                 .thenCompose(_ -> run.loop.blocking(() -> kinHere(parent)))
                 .thenCompose(kin -> walk(kin, listed, urgent)));
@@ -99,20 +99,12 @@ public final class Inheritance {
         return kin;
     }
 
-    private CompletableFuture<Done> walk(List<ShardFolder> kin, List<FileRef> listed, boolean urgent) {
+    private CompletableFuture<List<FileRef>> walk(List<ShardFolder> kin, List<FileRef> listed, boolean urgent) {
         FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, own.pace());
         FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, own.pace()));
         walk.isCopying = true;
         return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named.file(), urgent))
-                .thenApply(done -> {
-                    if (!walk.lost.isEmpty()) {
-                        throw new Refusal(
-                                Refusal.Code.NOT_FOUND,
-                                "no replica of " + kin.getFirst().shard() + " gives "
-                                        + walk.lostFiles().getFirst().name());
-                    }
-                    return done;
-                });
+                .thenApply(_ -> walk.lostFiles());
     }
 
     /** Whether another replica of the child has a checkpoint at this index or a later one. */

@@ -145,7 +145,7 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
-    public CompletableFuture<Done> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
+    public CompletableFuture<List<FileRef>> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
         return instance.loop.adopt(Steps.done()
                 .thenComposeAsync(_ -> instance.upkeep.inheritance().take(parent, files, urgent), services.loop()));
     }

@@ -32,12 +32,14 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
+import clickledger.core.time.AdvanceClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +112,14 @@ public final class ClickShard implements Replica {
             VerdictStore.Rebuilt histories = rebuildHistories(spec, files, sound, saved, lost);
             Map<FileRef, FileRef> replacements = new HashMap<>(index.replacements());
             replacements.putAll(histories.replacements());
+            Seed seed = saved.seed();
+            Seed mendedSeed = seed == null ? null : restore(spec, files, seed, lost);
+            List<FileRef> ofSeed = mendedSeed == null ? List.of() : mendedSeed.files();
+            for (int place = 0; seed != null && place < ofSeed.size(); place++) {
+                if (!ofSeed.get(place).equals(seed.files().get(place))) {
+                    replacements.putIfAbsent(seed.files().get(place), ofSeed.get(place));
+                }
+            }
             if (replacements.isEmpty()) {
                 return checkpoint;
             }
@@ -121,11 +131,19 @@ public final class ClickShard implements Replica {
                     saved.archive(),
                     saved.checks(),
                     saved.ownership(),
-                    saved.seed());
-            List<FileRef> named = checkpoint.files().stream()
-                    .map(file -> replacements.getOrDefault(file, file))
+                    mendedSeed);
+            List<FileRef> named = Stream.concat(
+                            checkpoint.files().stream().map(file -> replacements.getOrDefault(file, file)),
+                            ofSeed.stream())
+                    .distinct()
                     .toList();
             return new Checkpoint(checkpoint.index(), Wire.encode(mended), named);
+        }
+
+        /** Each file keeps its place in the list. */
+        Seed restore(ClusterSpec spec, FileStore files, Seed seed, List<FileRef> lost) {
+            Checkpoint mended = restore(spec, files, new Checkpoint(0, seed.state(), seed.files()), lost);
+            return new Seed(mended.state(), mended.files());
         }
 
         private VerdictStore.Rebuilt rebuildHistories(
@@ -176,7 +194,7 @@ public final class ClickShard implements Replica {
         state = new ClickState(context, parts, saved, index);
         leader = new Leader(
                 context,
-                state.ownIds,
+                state.ownership,
                 state.machine,
                 state.planner,
                 state.ids,

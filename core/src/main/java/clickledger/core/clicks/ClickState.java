@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 /** The parts that hold a click replica's state, which log entries move on. */
 final class ClickState {
     final Ownership ownership;
-    final OwnIds ownIds;
     final Archive archive;
     final IdIndex ids;
     final Outbox outbox;
@@ -35,6 +34,7 @@ final class ClickState {
     final DecisionChecks checks;
 
     private final ReplicaContext context;
+    private final OwnIds ownIds;
     private long appliedIndex;
 
     ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved, IdIndex.Warming index) {

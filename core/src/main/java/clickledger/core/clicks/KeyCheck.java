@@ -10,6 +10,7 @@ import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.time.AdvanceClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

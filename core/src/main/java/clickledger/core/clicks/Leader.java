@@ -17,6 +17,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.time.AdvanceClock;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class Leader {
 
     private final ReplicaContext context;
     private final OwnIds ownIds;
+    private final StampAhead stampAhead;
     private final ClickMachine machine;
     private final BoundaryPlanner planner;
     private final IdIndex ids;
@@ -53,7 +55,7 @@ final class Leader {
 
     Leader(
             ReplicaContext context,
-            OwnIds ownIds,
+            Ownership ownership,
             ClickMachine machine,
             BoundaryPlanner planner,
             IdIndex ids,
@@ -61,7 +63,8 @@ final class Leader {
             Archive archive,
             long maxOutboxBytes) {
         this.context = context;
-        this.ownIds = ownIds;
+        ownIds = new OwnIds(context.shard(), ownership);
+        stampAhead = new StampAhead(context, ownership, machine::stampMs);
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
@@ -158,6 +161,7 @@ final class Leader {
                     new Refusal(Refusal.Code.CONFLICT, "this cluster was not created with a manual clock"));
         }
         CompletableFuture<Done> answer = new CompletableFuture<>();
+        stampAhead.clockHasReached(request.nowMs());
         enqueue(new Pending.Advance(request.nowMs(), answer));
         return answer;
     }
@@ -330,6 +334,11 @@ final class Leader {
     private void enqueue(Pending pending) {
         if (proposer == null) {
             pending.answer().completeExceptionally(notLeader());
+        } else if (!(pending instanceof Pending.Advance) && stampAhead.holdsWriteBack()) {
+            pending.answer()
+                    .completeExceptionally(new Refusal(
+                            Refusal.Code.UNAVAILABLE,
+                            context.shard() + " waits for the manual clock to pass its hand-over"));
         } else {
             proposer.add(pending);
         }

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Majority;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Checkpoint;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class UnbornShard implements Replica {
     private static final long COPY_TIMEOUT_MS = 4000;
     private static final long PAUSE_MS = 500;
+
+    /** A node that has the file may only be restarting, and a rebuild can take long. */
+    private static final int TRIES_BEFORE_REBUILDING = 40;
 
     private final ReplicaContext context;
     private final ClickShard.Builder parts;
@@ -46,7 +50,7 @@ final class UnbornShard implements Replica {
         }
         HandOver.Open open = Wire.decode(entry, HandOver.Open.class);
         births = SavedShard.decode(open.seed().state()).births();
-        context.loop().whenDone(copy, (_, _) -> obtain(index, open));
+        context.loop().whenDone(copy, (_, _) -> obtain(index, open, 1));
         return Done.DONE;
     }
 
@@ -117,7 +121,15 @@ final class UnbornShard implements Replica {
         if (copy.isDone()) {
             copied = inherit;
             copy = context.inherit(inherit.parent(), inherit.seed().files(), inherit.urgent())
-                    .thenCompose(_ -> context.loop().search(() -> warmIds(inherit.seed())));
+                    .thenCompose(lost -> {
+                        if (!lost.isEmpty()) {
+                            throw new Refusal(
+                                    Refusal.Code.NOT_FOUND,
+                                    "no replica of " + inherit.parent() + " gives "
+                                            + lost.getFirst().name());
+                        }
+                        return context.loop().search(() -> warmIds(inherit.seed()));
+                    });
         }
         return copied != null
                         && copied.urgent() == inherit.urgent()
@@ -140,17 +152,28 @@ final class UnbornShard implements Replica {
         return Done.DONE;
     }
 
-    /** A replica that lags may find that nobody has the seed's files any more. Another then has a later checkpoint. */
-    private void obtain(long index, HandOver.Open open) {
+    /** A replica that lags may find that nobody has the seed's files any more. Another then has a later checkpoint, unless all have lost a file. */
+    private void obtain(long index, HandOver.Open open, int tries) {
         Loop loop = context.loop();
-        loop.whenDone(context.inherit(open.parent(), open.seed().files(), true), (_, failure) -> {
-            if (failure == null) {
+        loop.whenDone(context.inherit(open.parent(), open.seed().files(), true), (lost, failure) -> {
+            if (failure == null && lost.isEmpty()) {
                 begin(new Checkpoint(index, open.seed().state(), open.seed().files()));
             } else {
-                loop.whenDone(
-                        context.skipToCheckpoint(index), (_, _) -> loop.schedule(PAUSE_MS, () -> obtain(index, open)));
+                Runnable next = failure == null
+                                && tries >= TRIES_BEFORE_REBUILDING
+                                && lost.stream().allMatch(ClickShard::canRebuild)
+                        ? () -> rebuild(index, open, lost)
+                        : () -> obtain(index, open, tries + 1);
+                loop.whenDone(context.skipToCheckpoint(index), (_, _) -> loop.schedule(PAUSE_MS, next));
             }
         });
+    }
+
+    private void rebuild(long index, HandOver.Open open, List<FileRef> lost) {
+        Loop loop = context.loop();
+        ids.close();
+        loop.orStop(loop.search(() -> parts.restore(context.spec(), context.files(), open.seed(), lost))
+                .thenAccept(mended -> obtain(index, new HandOver.Open(open.parent(), mended), 1)));
     }
 
     /** The host hears of the checkpoint first, so that it keeps the files that a replay would need. */

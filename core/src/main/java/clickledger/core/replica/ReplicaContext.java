@@ -101,10 +101,11 @@ public interface ReplicaContext extends Mends {
 
     /**
      * Copies those of a checkpoint's files into {@link #files} that are not there yet, from any replica of the parent or of this shard.
+     * It answers with those that none of them gave.
      *
      * @param urgent whether the parent has fenced. It may then use the disk's reserve, and keeps the files whatever it is asked later
      */
-    default CompletableFuture<Done> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
+    default CompletableFuture<List<FileRef>> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
         throw new UnsupportedOperationException();
     }
 

@@ -1,6 +1,5 @@
 package clickledger.core.time;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ShardMap;

@@ -8,7 +8,6 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -21,6 +20,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.core.time.AdvanceClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -15,7 +15,6 @@ import static clickledger.testkit.CountingModel.REACH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
@@ -24,6 +23,7 @@ import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.core.time.AdvanceClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -2,7 +2,6 @@ package clickledger.storage.clicks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
@@ -29,6 +28,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
+import clickledger.core.time.AdvanceClock;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.verdicts.RunVerdictStore;

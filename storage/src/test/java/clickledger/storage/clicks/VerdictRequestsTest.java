@@ -13,7 +13,6 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.Change;
@@ -24,6 +23,7 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.time.AdvanceClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

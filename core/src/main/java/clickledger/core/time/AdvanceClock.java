@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.time;
 
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
