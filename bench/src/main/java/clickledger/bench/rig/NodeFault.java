@@ -85,6 +85,12 @@ final class NodeFault {
             description = "How long it stays away; with roll, the pause between nodes (20s).")
     Duration length = Duration.ofSeconds(20);
 
+    @Option(
+            names = "--round-trip",
+            paramLabel = "MS",
+            description = "Between any two nodes, and to the generator (none). Run it under unshare -rn.")
+    int roundTripMs;
+
     private @Nullable PacketRelay relay;
 
     void validate(int nodes, boolean keepsCluster) {
@@ -94,10 +100,10 @@ final class NodeFault {
         if (kind != null && kind.slows() && keepsCluster) {
             throw new IllegalArgumentException("--fault " + kind + " never ends, so it takes no --keep");
         }
+        if (roundTripMs < 0 || (roundTripMs > 0 && keepsCluster)) {
+            throw new IllegalArgumentException("--round-trip can't be negative, and takes no --keep");
+        }
         if (needsRelay()) {
-            if (nodeIds.size() > 1) {
-                throw new IllegalArgumentException("--fault " + kind + " takes one --fault-node");
-            }
             PacketRelay.requireUnusedNamespace();
         }
     }
@@ -105,8 +111,13 @@ final class NodeFault {
     /** Before the nodes start. */
     void prepare(ScratchCluster scratch) throws IOException {
         if (needsRelay()) {
-            relay = new PacketRelay(scratch.cluster().node(nodeIds.getFirst()));
-            scratch.launchUnder(nodeIds.getFirst(), relay.entrance());
+            List<LocalNode> relayed = scratch.cluster().nodes().stream()
+                    .filter(node -> roundTripMs > 0 || nodeIds.contains(node.id()))
+                    .toList();
+            relay = new PacketRelay(relayed, Duration.ofMillis(roundTripMs));
+            for (LocalNode node : relayed) {
+                scratch.launchUnder(node.id(), relay.entrance(node.id()));
+            }
         }
     }
 
@@ -162,7 +173,7 @@ final class NodeFault {
     }
 
     private boolean needsRelay() {
-        return kind == Kind.DELAY || kind == Kind.LOSS;
+        return kind == Kind.DELAY || kind == Kind.LOSS || roundTripMs > 0;
     }
 
     private @Nullable Double secondsUntilAvoided(LocalCluster cluster, Output output) {
@@ -230,8 +241,8 @@ final class NodeFault {
             case ROLL -> node.stop();
             case PAUSE -> Processes.signal(node.process().orElseThrow(), "STOP");
             case KILL -> node.kill();
-            case DELAY -> Objects.requireNonNull(relay).impair(Duration.ofMillis(50), 0);
-            case LOSS -> Objects.requireNonNull(relay).impair(Duration.ZERO, 0.02);
+            case DELAY -> Objects.requireNonNull(relay).impair(node.id(), Duration.ofMillis(50), 0);
+            case LOSS -> Objects.requireNonNull(relay).impair(node.id(), Duration.ZERO, 0.02);
             case SLOW_DISK -> Handicaps.delayEachSyncBy50Ms(node.process().orElseThrow());
             case STOP_AND_GO -> Handicaps.stopFor200MsInEvery300(node.process().orElseThrow());
             case STARVE -> Handicaps.starve(node.process().orElseThrow());

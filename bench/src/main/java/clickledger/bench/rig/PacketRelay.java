@@ -1,11 +1,19 @@
 package clickledger.bench.rig;
 
+import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.ArrayList;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -13,12 +21,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * Gives one node a network namespace of its own, and carries its packets, so that TCP meets a real delay or loss. All addresses stay
+ * Gives nodes network namespaces of their own, and carries their packets, so that TCP meets a real delay or loss. All addresses stay
  * 127.0.0.1, and ports decide the way. It needs no {@code netem}, which many kernels lack.
  */
 final class PacketRelay {
     private static final String DEVICE = "relay";
-    private static final String NODES_CALLING_PORTS = "61000-64999";
+    private static final int FIRST_CALLING_PORT = 32_768;
+    private static final int NODES_FIRST_CALLING_PORT = 56_000;
+    private static final int PORTS = 1 << 16;
     private static final int MAX_HELD_PACKETS = 1 << 16;
 
     /** Sends what fits one of the selectors, given as arguments, through the device, though its address is local. */
@@ -42,60 +52,88 @@ final class PacketRelay {
         void take() throws IOException, InterruptedException;
     }
 
-    /** It holds the node's namespace until this process ends. */
-    private final Process holder;
+    /** What happens to the packets that leave a namespace. */
+    private record Quality(long delayNs, double lossShare) {}
 
-    private volatile long delayNs;
-    private volatile double lossShare;
+    /** Each holds a node's namespace until this process ends. */
+    private final Map<Integer, Process> holders = new HashMap<>();
 
-    PacketRelay(LocalNode node) throws IOException {
-        holder = new ProcessBuilder("unshare", "-n", "sh", "-c", "echo && exec cat").start();
-        if (holder.getInputStream().read() < 0) {
-            throw new IOException("unshare could not make a network namespace");
+    private final Map<Integer, Quality> impaired = new ConcurrentHashMap<>();
+    private final TunDevice[] byPort = new TunDevice[PORTS];
+    private final Quality usual;
+
+    PacketRelay(List<LocalNode> nodes, Duration roundTrip) throws IOException {
+        usual = new Quality(roundTrip.toNanos() / 2, 0);
+        Map<Integer, TunDevice> devices = new HashMap<>();
+        List<String> routing = new ArrayList<>(List.of("sh", "-c", ROUTING));
+        routing.add(range(FIRST_CALLING_PORT, NODES_FIRST_CALLING_PORT));
+        int share = (PORTS - 1 - NODES_FIRST_CALLING_PORT) / nodes.size();
+        for (LocalNode node : nodes) {
+            int from = NODES_FIRST_CALLING_PORT + devices.size() * share;
+            TunDevice device = isolate(node, range(from, from + share));
+            devices.put(node.id(), device);
+            Arrays.fill(byPort, from, from + share, device);
+            routing.add("dport " + range(from, from + share));
+            for (var listener : List.of(Setting.HTTP_LISTEN, Setting.PEER_LISTEN)) {
+                int port = node.config().settings().get(listener).getPort();
+                byPort[port] = device;
+                routing.add("dport " + port);
+            }
         }
-        TunDevice inner = new TunDevice(DEVICE);
-        Processes.run("ip", "link", "set", DEVICE, "netns", Long.toString(holder.pid()));
-        Processes.run(
-                Stream.concat(entrance().stream(), Stream.of("sh", "-c", ROUTING, NODES_CALLING_PORTS, "from all"))
-                        .toArray(String[]::new));
         TunDevice outer = new TunDevice(DEVICE);
-        Processes.run(
-                "sh",
-                "-c",
-                ROUTING,
-                "32768-60999",
-                "dport " + NODES_CALLING_PORTS,
-                "dport " + node.config().settings().get(Setting.HTTP_LISTEN).getPort(),
-                "dport " + node.config().settings().get(Setting.PEER_LISTEN).getPort());
-        carry(inner, outer);
+        Arrays.setAll(byPort, port -> Objects.requireNonNullElse(byPort[port], outer));
+        Processes.run(routing.toArray(String[]::new));
+        carry(outer, () -> usual);
+        devices.forEach((node, device) -> carry(device, () -> impaired.getOrDefault(node, usual)));
     }
 
     /** It changes the routes, so it refuses a namespace that anything else may use. */
     static void requireUnusedNamespace() {
         if (!Processes.run("ip", "link", "show", "up").isBlank()) {
             throw new IllegalArgumentException(
-                    "this fault needs a network namespace of its own; run: unshare -rn clickledger bench ...");
+                    "a delay or loss needs a network namespace of its own; run: unshare -rn clickledger bench ...");
         }
     }
 
     /** The command under which the node must run. */
-    List<String> entrance() {
-        return List.of("nsenter", "-n", "-t", Long.toString(holder.pid()));
+    List<String> entrance(int node) {
+        return List.of("nsenter", "-n", "-t", Long.toString(Objects.requireNonNull(holders.get(node)).pid()));
     }
 
     /** For all that the node sends from now on. */
-    void impair(Duration delay, double loss) {
-        delayNs = delay.toNanos();
-        lossShare = loss;
+    void impair(int node, Duration moreDelay, double loss) {
+        impaired.put(node, new Quality(usual.delayNs() + moreDelay.toNanos(), loss));
     }
 
-    private void carry(TunDevice inner, TunDevice outer) {
+    private TunDevice isolate(LocalNode node, String callingPorts) throws IOException {
+        Process holder = new ProcessBuilder("unshare", "-n", "sh", "-c", "echo && exec cat").start();
+        if (holder.getInputStream().read() < 0) {
+            throw new IOException("unshare could not make a network namespace");
+        }
+        holders.put(node.id(), holder);
+        TunDevice device = new TunDevice(DEVICE);
+        Processes.run("ip", "link", "set", DEVICE, "netns", Long.toString(holder.pid()));
+        Processes.run(Stream.concat(entrance(node.id()).stream(), Stream.of("sh", "-c", ROUTING, callingPorts, "from all"))
+                .toArray(String[]::new));
+        return device;
+    }
+
+    private static String range(int fromPort, int endPort) {
+        return fromPort + "-" + (endPort - 1);
+    }
+
+    private void carry(TunDevice from, Supplier<Quality> quality) {
         BlockingQueue<Held> held = new ArrayBlockingQueue<>(MAX_HELD_PACKETS);
-        repeat(() -> inner.write(outer.read()));
         repeat(() -> {
-            byte[] packet = inner.read();
-            if (ThreadLocalRandom.current().nextDouble() >= lossShare) {
-                held.put(new Held(packet, System.nanoTime() + delayNs));
+            byte[] packet = from.read();
+            Quality now = quality.get();
+            if (ThreadLocalRandom.current().nextDouble() < now.lossShare()) {
+                return;
+            }
+            if (now.delayNs() == 0) {
+                deliver(packet);
+            } else {
+                held.put(new Held(packet, System.nanoTime() + now.delayNs()));
             }
         });
         repeat(() -> {
@@ -103,8 +141,13 @@ final class PacketRelay {
             while (next.dueNs() - System.nanoTime() > 0) {
                 LockSupport.parkNanos(next.dueNs() - System.nanoTime());
             }
-            outer.write(next.packet());
+            deliver(next.packet());
         });
+    }
+
+    private void deliver(byte[] packet) throws IOException {
+        int ipHeaderBytes = 4 * (packet[0] & 0xF);
+        byPort[ByteBuffer.wrap(packet).getChar(ipHeaderBytes + Short.BYTES)].write(packet);
     }
 
     private static void repeat(Step step) {

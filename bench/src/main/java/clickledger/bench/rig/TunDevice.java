@@ -53,7 +53,7 @@ final class TunDevice {
         return in.asSlice(0, bytes).toArray(JAVA_BYTE);
     }
 
-    void write(byte[] packet) throws IOException {
+    synchronized void write(byte[] packet) throws IOException {
         out.copyFrom(MemorySegment.ofArray(packet));
         checked("write", () -> (long) WRITE.invokeExact(descriptor, out, (long) packet.length));
     }
