@@ -102,9 +102,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
             throw new IllegalArgumentException("--divide-cores needs --cores, such as 0-19");
         }
         if (existing.given()) {
-            if (fault.kind != null || dayEnd.after != null || cores != null || tls || !creation.settings.isEmpty()) {
+            if (fault.isGiven() || dayEnd.after != null || cores != null || tls || !creation.settings.isEmpty()) {
                 throw new IllegalArgumentException(
-                        "--fault, --seal-after, --cores, --tls and --set need a cluster that bench starts itself");
+                        "--fault, --round-trip, --seal-after, --cores, --tls and --set need a cluster that bench starts itself");
             }
             measure(existing, Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
             return 0;
@@ -150,14 +150,14 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
     }
 
     private void compareAges() throws IOException {
-        if (fault.kind != null
+        if (fault.isGiven()
                 || dayEnd.after != null
                 || tls
                 || divideCores
                 || scratchOptions.keep
                 || creation.manualClock != null) {
             throw new IllegalArgumentException(
-                    "aged takes no --fault, --seal-after, --tls, --divide-cores, --keep or --manual-clock");
+                    "aged takes no --fault, --round-trip, --seal-after, --tls, --divide-cores, --keep or --manual-clock");
         }
         if (days < 1) {
             throw new IllegalArgumentException("--days must be at least 1");

@@ -108,6 +108,10 @@ final class NodeFault {
         }
     }
 
+    boolean isGiven() {
+        return kind != null || roundTripMs != 0;
+    }
+
     /** Before the nodes start. */
     void prepare(ScratchCluster scratch) throws IOException {
         if (needsRelay()) {

@@ -1,5 +1,6 @@
 package clickledger.server.counts;
 
+import java.util.concurrent.TimeUnit;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
@@ -43,9 +44,20 @@ public final class LedgerQueries {
                 call.id("advertiser"),
                 adId,
                 range(call),
-                call.choice(STEP.name(), CountReads.Step.MINUTE),
+step(call),
                 call.optionalTimeMs(AS_OF.name()),
                 page);
+    }
+
+    /** Where the clocks change, an hour or a day is shorter than usual. */
+    static long mostWindows(Call call) {
+        TimeRange range = range(call);
+        long shortestMs = TimeUnit.MINUTES.toMillis(switch (step(call)) {
+            case MINUTE -> 1;
+            case HOUR -> 30;
+            case DAY -> 12 * 60;
+        });
+        return range.toMs() / shortestMs - range.fromMs() / shortestMs + 2;
     }
 
     /** Asks again for as long as the ads are being ranked and the client waits. */
@@ -84,6 +96,10 @@ public final class LedgerQueries {
         return rows.size() > QUICK_ROWS
                 ? CompletableFuture.supplyAsync(view, RenderPool.EXECUTOR)
                 : CompletableFuture.completedFuture(view.get());
+    }
+
+    private static CountReads.Step step(Call call) {
+        return call.choice(STEP.name(), CountReads.Step.MINUTE);
     }
 
     private static TimeRange range(long fromMs, long toMs) {

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.function.ToLongFunction;
 import clickledger.core.tokens.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param diagnoses whether it says why a cluster doesn't serve, or ends that; see {@link Authenticator#identifyToDiagnose}
  * @param costly whether it is a read, of any method, whose every call counts as a page of the largest size, so that a token runs few at once
  * @param rowBytes the room that a read reserves for each row of its page
+ * @param mostRows how many rows a call can get, whatever its limit
  * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
  */
 public record Route(
@@ -37,6 +39,7 @@ public record Route(
         boolean diagnoses,
         boolean costly,
         long rowBytes,
+        ToLongFunction<Call> mostRows,
         List<Parameter> parameters,
         int maxBodyBytes,
         @Nullable Consumer<Caller> admission,
@@ -87,7 +90,7 @@ public record Route(
 
     /** The room to reserve for the answer to a read. */
     long answerBytes(Call call) {
-        long rows = parameters.contains(Parameter.LIMIT) ? call.limit() : 0;
+        long rows = parameters.contains(Parameter.LIMIT) ? Math.min(call.limit(), mostRows.applyAsLong(call)) : 0;
         return AnswerBudget.SMALL_BYTES + rowBytes * (costly ? Call.MAX_LIMIT : rows);
     }
 
@@ -104,6 +107,7 @@ public record Route(
         private boolean diagnoses;
         private boolean costly;
         private long rowBytes = ROW_BYTES;
+        private ToLongFunction<Call> mostRows = _ -> Long.MAX_VALUE;
         private int maxBodyBytes = SMALL_BODY_BYTES;
         private @Nullable Consumer<Caller> admission;
         private @Nullable Content takes;
@@ -137,6 +141,12 @@ public record Route(
 
         public Builder rowsOfUpTo(long bytes) {
             rowBytes = bytes;
+            return this;
+        }
+
+        /** The less room a read reserves, the more of a token's can be under way. */
+        public Builder atMostRows(ToLongFunction<Call> rows) {
+            mostRows = rows;
             return this;
         }
 
@@ -198,6 +208,7 @@ public record Route(
                     diagnoses,
                     costly,
                     rowBytes,
+                    mostRows,
                     List.copyOf(parameters),
                     maxBodyBytes,
                     admission,
