@@ -20,6 +20,10 @@ final class ApiCall extends Retried<Response> {
 
     private static final Pattern ADVERTISERS_PATH = Pattern.compile("/v1/advertisers/([0-9]{1,19})/");
 
+    /** A second copy of these costs little, since the leader shares one answer among equal requests. */
+    private static final Pattern DASHBOARD_PATH =
+            Pattern.compile("/v1/advertisers/[0-9]+/(ads|(ads/[0-9]+/)?counts)\\?");
+
     private final ApiRequest request;
     private int tries;
     private boolean metSilence;
@@ -34,7 +38,10 @@ final class ApiCall extends Retried<Response> {
     CompletableFuture<Response> nextTry(Duration patience) {
         boolean isBrief =
                 request.isRead() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
-        return nodes.send(isBrief ? request.withTimeout(FIRST_SILENCE) : request, nextWay(), patience);
+        ApiRequest next = isBrief ? request.withTimeout(FIRST_SILENCE) : request;
+        return request.isRead() && DASHBOARD_PATH.matcher(request.path()).lookingAt()
+                ? nodes.sendHedged(next, nextWay(), patience)
+                : nodes.send(next, nextWay(), patience);
     }
 
     /** An advertiser's figures are the same from every node. Other answers may be the node's own. */

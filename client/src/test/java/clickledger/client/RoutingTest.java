@@ -222,6 +222,41 @@ class RoutingTest {
         assertThat(hedged(() -> TOO_OLD, new Answer(504, "{}")).status()).isEqualTo(Status.RETRY);
     }
 
+    /** A read that is not hedged is repeated only after 20 s. */
+    @Test
+    @Timeout(value = 19, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aReadThatOthersOvertakeIsAnsweredThroughAnotherNode() {
+        int leader = known().leaderOfAdvertiser(1);
+        script = (id, request) -> id == leader && request.target().endsWith("/ads/7/counts?late") ? gate.join() : ALL_ACCEPTED;
+        try (ClickLedgerClient client = options().open()) {
+            sendUntil(client, this::allWentToTheirLeaders);
+            while (node(leader).received.stream().noneMatch(request -> request.target().endsWith("late"))) {
+                CompletableFuture<?> late = client.getAsync("/v1/advertisers/1/ads/7/counts?late");
+                while (!late.isDone()) {
+                    client.get("/v1/advertisers/1/counts?quick");
+                }
+                late.join();
+            }
+        }
+    }
+
+    @Test
+    void readsGoThroughOtherNodesWhileTheLeadersConnectionsAreAllTaken() {
+        int leader = known().leaderOfAdvertiser(1);
+        try (ClickLedgerClient client = options().ioThreads(1).connections(0, 6).open()) {
+            sendUntil(client, this::allWentToTheirLeaders);
+            script = (id, _) -> id == leader ? gate.join() : ALL_ACCEPTED;
+            List<CompletableFuture<?>> reads = new ArrayList<>();
+            while (reads.stream().noneMatch(CompletableFuture::isDone)) {
+                assertThat(reads).hasSizeLessThan(1000);
+                reads.add(client.getAsync("/v1/advertisers/1/ledger"));
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            }
+            gate.complete(ALL_ACCEPTED);
+            reads.forEach(CompletableFuture::join);
+        }
+    }
+
     /** The first try is answered only after the second has come. */
     private Outcome hedged(Supplier<Answer> first, Answer second) {
         AtomicInteger tries = new AtomicInteger();

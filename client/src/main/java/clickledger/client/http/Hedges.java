@@ -9,7 +9,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a late batch of clicks again through another node. Each copy is archived as a duplicate, and helps nothing if the shard itself
+ * Sends a late read or batch of clicks again through another node. A copy costs work, and helps nothing if the shard itself
  * is slow. So being late is not enough: a later request to its node must have overtaken it, as after a lost packet, or that node must
  * seem gone. Thread-safe.
  */
@@ -39,7 +39,7 @@ final class Hedges {
         private int savedAnswers;
         private long meanNs = LEAST_WAIT_NS;
 
-        /** When the latest batch that the node has confirmed was sent. */
+        /** When the latest request that the node has confirmed was sent. */
         private long confirmedSentNs = System.nanoTime();
     }
 
@@ -47,12 +47,14 @@ final class Hedges {
         final long sentNs = System.nanoTime();
         final ApiRequest request;
         final NodeEndpoint node;
+        final Account account;
         final Race race;
         boolean wasLate;
 
         Watched(ApiRequest request, NodeEndpoint node, Race race) {
             this.request = request;
             this.node = node;
+            account = node.hedgesOf(request);
             this.race = race;
         }
     }
@@ -78,7 +80,7 @@ final class Hedges {
     }
 
     private synchronized void ended(Watched one, @Nullable Response response) {
-        Account account = one.node.hedges;
+        Account account = one.account;
         if (Race.confirmsAll(response)) {
             account.savedAnswers = Math.min(account.savedAnswers + 1, MOST_SAVED_ANSWERS);
             // The late ones must not make lateness seem usual.
@@ -101,19 +103,19 @@ final class Hedges {
     /** It takes two looks, since after a pause the answers come together, in any order. */
     private boolean staysLate(Watched one, long nowNs) {
         boolean wasLate = one.wasLate;
-        one.wasLate = nowNs - one.sentNs > Math.max(LEAST_WAIT_NS, 2 * one.node.hedges.meanNs)
-                && (one.node.hedges.confirmedSentNs - one.sentNs > 0 || one.node.seemsGone(SILENCE_NS));
+        one.wasLate = nowNs - one.sentNs > Math.max(LEAST_WAIT_NS, 2 * one.account.meanNs)
+                && (one.account.confirmedSentNs - one.sentNs > 0 || one.node.seemsGone(SILENCE_NS));
         return wasLate && one.wasLate;
     }
 
     private boolean hedge(Watched one) {
         NodeEndpoint other =
-                one.node.hedges.savedAnswers < ANSWERS_PER_HEDGE ? null : steering.goodNodeOtherThan(one.node);
+                one.account.savedAnswers < ANSWERS_PER_HEDGE ? null : steering.freeNodeOtherThan(one.node);
         CompletableFuture<Response> answer = other == null ? null : one.race.startHedge();
         if (other == null || answer == null) {
             return false;
         }
-        one.node.hedges.savedAnswers -= ANSWERS_PER_HEDGE;
+        one.account.savedAnswers -= ANSWERS_PER_HEDGE;
         other.send(one.request, answer);
         return true;
     }

@@ -21,7 +21,8 @@ final class NodeEndpoint {
     private static final long LONGEST_CHECK_INTERVAL_NS = 1_000_000_000;
 
     final BaseUrl url;
-    final Hedges.Account hedges = new Hedges.Account();
+    private final Hedges.Account hedgedWrites = new Hedges.Account();
+    private final Hedges.Account hedgedReads = new Hedges.Account();
     private final Addresses addresses;
     private final List<ConnectionPool> pools;
     private final ConnectionPool checks;
@@ -94,6 +95,10 @@ final class NodeEndpoint {
         return healthy && advised && !lateness.isSlow() && !seemsGone(SILENCE_NS);
     }
 
+    boolean isFree() {
+        return isGood() && !hasQueue();
+    }
+
     boolean hasQueue() {
         for (ConnectionPool pool : pools) {
             if (pool.hasQueue()) {
@@ -116,6 +121,11 @@ final class NodeEndpoint {
             return verdicts;
         }
         return way.kind() == Way.Kind.LEADER ? ownClicks : forwardedClicks;
+    }
+
+    /** Reads and writes take different times, so that one overtakes the other shows nothing. */
+    Hedges.Account hedgesOf(ApiRequest request) {
+        return request.isRead() ? hedgedReads : hedgedWrites;
     }
 
     int batchesAsGateway() {

@@ -115,6 +115,19 @@ public final class Nodes implements AutoCloseable {
         return answer;
     }
 
+    /** The same for a short read that all nodes answer alike. If it is late, it is also sent by another way. */
+    public CompletableFuture<Response> sendHedged(ApiRequest read, Way way, Duration patience) {
+        if (!routes().areKnown()) {
+            return send(read, way, patience);
+        }
+        Race race = new Race();
+        begin(read, way, patience, race.first);
+        NodeEndpoint node = steering.choose(way);
+        hedges.watch(read, node, race);
+        carry(read, node, race.first);
+        return race.answer();
+    }
+
     /** The same for a batch, which waits while its node is at its capacity. */
     public Race sendBatch(ApiRequest request, Way way, Cargo cargo, Duration patience) {
         Race race = new Race();

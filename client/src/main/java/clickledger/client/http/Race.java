@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try of a batch, and the hedge that may join it. A 200 confirms every item, so the first one wins. Any other answer waits
+ * One try of a batch or read, and the hedge that may join it. A 200 confirms every item, so the first one wins. Any other answer waits
  * for its rival, which may store what this one rejects. Thread-safe.
  */
 public final class Race {

@@ -105,14 +105,20 @@ final class Steering {
         return ring.subList(0, Math.min(MOST_DETOURS, ring.size()));
     }
 
+    /** One node may lead what most requests ask for, and has only its share of the connections. The others pass on the rest. */
     NodeEndpoint choose(Way way) {
         NodeEndpoint leader = view.byId.get(way.leader());
-        return leader == null ? next(way) : wayTo(leader);
+        if (leader == null) {
+            return next(way);
+        }
+        NodeEndpoint node = wayTo(leader);
+        NodeEndpoint free = node.hasQueue() ? nextThat(view.all, NodeEndpoint::isFree) : null;
+        return free != null ? free : node;
     }
 
     @Nullable
-    NodeEndpoint goodNodeOtherThan(NodeEndpoint tried) {
-        return nextThat(view.all, node -> !node.equals(tried) && node.isGood());
+    NodeEndpoint freeNodeOtherThan(NodeEndpoint tried) {
+        return nextThat(view.all, node -> !node.equals(tried) && node.isFree());
     }
 
     void failed(NodeEndpoint node) {
