@@ -147,9 +147,11 @@ public final class NodeHealth {
 
     private void endRound() {
         long diskMs = disk.endRound();
+        long coreWaitMs = machine.coreWaitMs();
         slowness.take(new Slowness.Round(
-                probes.endRound(diskMs),
+                probes.endRound(diskMs, coreWaitMs),
                 diskMs,
+                coreWaitMs,
                 Math.max(pauseMs, lastPauseMs),
                 machine.wasOverworked(),
                 stalls.ofNode()));

@@ -44,17 +44,19 @@ final class Probes {
     private final AvoidedNodes avoided;
     private final Map<Integer, Link> links = new TreeMap<>();
     private long ownDiskMs;
+    private long ownCoreWaitMs;
     private long hurryUntilMs;
 
     /** The sender's last round, as in {@link Slowness.Witness}. It is answered with the receiver's. */
     @Format(value = "health.probe", since = 3)
-    record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs) implements Request<Probe>, Packed {
+    record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs) implements Request<Probe>, Packed {
         Probe(Packed.In in) {
             this(
                     in.fields().readSigned(),
                     in.fields().readSigned(),
                     in.fields().readSigned(),
-                    in.fields().readSigned());
+                    in.fields().readSigned(),
+in.fields().readSigned());
         }
 
         @Override
@@ -63,6 +65,7 @@ final class Probes {
             out.fields().writeSigned(usualMs);
             out.fields().writeSigned(usualBestMs);
             out.fields().writeSigned(diskMs);
+            out.fields().writeSigned(coreWaitMs);
         }
 
         @Override
@@ -127,9 +130,10 @@ final class Probes {
     }
 
     /** Gives the word of the neighbours that have one, and are not slow themselves. */
-    List<Slowness.Witness> endRound(long diskMs) {
+    List<Slowness.Witness> endRound(long diskMs, long coreWaitMs) {
         long nowMs = loop.elapsedMs();
         ownDiskMs = diskMs;
+        ownCoreWaitMs = coreWaitMs;
         for (Link link : links.values()) {
             link.lastWorstMs = Math.max(link.worstMs, link.awaitsAnswer ? nowMs - link.sentMs : 0);
             link.lastBestMs = Math.min(link.bestMs, link.lastWorstMs);
@@ -144,7 +148,7 @@ final class Probes {
                                 link.lastBestMs,
                                 word.usualMs(),
                                 word.usualBestMs(),
-                                word.diskMs()));
+                                word.diskMs(), word.coreWaitMs()));
                     }
                 })
                 .toList();
@@ -214,7 +218,7 @@ final class Probes {
     private Probe answer(int from, Probe probe) {
         Link link = links.get(from);
         if (link == null) {
-            return new Probe(0, UNKNOWN, UNKNOWN, ownDiskMs);
+            return new Probe(0, UNKNOWN, UNKNOWN, ownDiskMs, ownCoreWaitMs);
         }
         hear(link, probe, 0);
         return wordFor(link);
@@ -229,6 +233,6 @@ final class Probes {
     }
 
     private Probe wordFor(Link link) {
-        return new Probe(link.lastWorstMs, link.usualMs, link.usualBestMs, ownDiskMs);
+        return new Probe(link.lastWorstMs, link.usualMs, link.usualBestMs, ownDiskMs, ownCoreWaitMs);
     }
 }

@@ -43,8 +43,9 @@ final class Slowness {
      * @param usualMs the longest between it and a middling one of its other peers
      * @param usualBestMs the shortest
      * @param diskMs how long its own disk takes
+     * @param coreWaitMs how long 10 ms of its own work wait for a core
      */
-    record Witness(long worstMs, long bestMs, long usualMs, long usualBestMs, long diskMs) {}
+    record Witness(long worstMs, long bestMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs) {}
 
     /**
      * All that is known of a round.
@@ -56,12 +57,14 @@ final class Slowness {
     record Round(
             List<Witness> witnesses,
             long diskMs,
+            long coreWaitMs,
             long pauseMs,
             boolean overworked,
             @Nullable String stall) {}
 
     enum Cause {
         STALL,
+        STARVED,
         PAUSES,
         DELAY,
         LOSS,
@@ -121,10 +124,17 @@ final class Slowness {
         if (all.isEmpty()) {
             return null;
         }
+        // The system runs a thread that has slept before the busy ones, so a starved node may still answer probes in time.
+        if (!round.overworked() && most(all, witness -> isLate(round.coreWaitMs(), witness.coreWaitMs()))) {
+            return new Finding(
+                    Cause.STARVED,
+                    "other programs leave it short of CPU (10 ms of work wait " + round.coreWaitMs() + " ms for a core, and on the others "
+                            + median(all, Witness::coreWaitMs) + ")");
+        }
         boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
         // Work explains only the waits for a core, and the node's own timer shows how long one takes.
-        long coreWaitMs = round.overworked() ? round.pauseMs() : 0;
-        long excusedMs = CORE_WAITS_OF_A_PROBE * coreWaitMs;
+        long oneWaitMs = round.overworked() ? round.pauseMs() : 0;
+        long excusedMs = CORE_WAITS_OF_A_PROBE * oneWaitMs;
         // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
         if (most(all, witness -> isLate(witness.bestMs() - excusedMs, witness.usualBestMs())) && !pausesMore) {
             return new Finding(
@@ -143,7 +153,7 @@ final class Slowness {
                     ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
                     : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
         }
-        if (most(all, witness -> isLate(round.diskMs() - CORE_WAITS_OF_A_WRITE * coreWaitMs, witness.diskMs()))) {
+        if (most(all, witness -> isLate(round.diskMs() - CORE_WAITS_OF_A_WRITE * oneWaitMs, witness.diskMs()))) {
             return new Finding(
                     Cause.DISK,
                     "its disk takes " + round.diskMs() + " ms, and the others' " + median(all, Witness::diskMs));

@@ -76,6 +76,11 @@ public final class LocalMachine implements Machine, AutoCloseable {
     }
 
     @Override
+    public long coreWaitMs() {
+        return load.coreWaitMs();
+    }
+
+    @Override
     public InstantSource wallClock() {
         return wallClock;
     }

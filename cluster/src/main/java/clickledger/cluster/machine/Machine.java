@@ -39,6 +39,11 @@ public interface Machine {
         return false;
     }
 
+    /** How long the loop has waited for a core for each 10 ms of its work, since the last call. Ask on the loop. */
+    default long coreWaitMs() {
+        return 0;
+    }
+
     InstantSource wallClock();
 
     /** Whether any list of blank disks may found the cluster, as on a simulated machine, which has no operator. */

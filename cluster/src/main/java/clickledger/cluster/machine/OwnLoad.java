@@ -20,6 +20,10 @@ final class OwnLoad {
         this.loop = loop;
     }
 
+    long coreWaitMs() {
+        return loop.ownThreadsCoreWaitMs();
+    }
+
     /** Whether work has filled the loop, or all cores, since the last call. */
     boolean wasFull() {
         Reading before = last;

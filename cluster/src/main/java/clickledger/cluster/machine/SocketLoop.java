@@ -69,6 +69,7 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
     private final Brevity brevity = new Brevity();
     private final Promise<Void> terminated = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
     private volatile @Nullable Thread own;
+    private volatile @Nullable CoreWaits coreWaits;
     private volatile @Nullable Thread holder;
     private volatile @Nullable Guests guests;
     private volatile boolean polled;
@@ -162,6 +163,12 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
                 .getThreadCpuTime(Objects.requireNonNull(own).threadId());
     }
 
+    /** See {@link CoreWaits#waitMs}. */
+    final long ownThreadsCoreWaitMs() {
+        CoreWaits waits = coreWaits;
+        return waits == null ? 0 : waits.waitMs();
+    }
+
     final void host(Guests visitors) {
         guests = visitors;
     }
@@ -209,6 +216,7 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
     }
 
     private void serve() {
+        coreWaits = CoreWaits.ofThisThread();
         Runnable step = this::takeOwnTurn;
         while (isOwnThread() && !closing) {
             try {
