@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SlowNodeTest {
     private static final ShardId SHARD = ShardId.click(0);
 
-    private final Scheduler scheduler = new Scheduler(1);
+    private Scheduler scheduler = new Scheduler(1);
     private final Set<Node> stuttering = new HashSet<>();
     private World world;
 
@@ -72,6 +73,20 @@ class SlowNodeTest {
 
         assertThat(scheduler.runUntil(() -> leadsAny(slow) || !allAvoid(List.of(slow)), 30_000))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void lossIsAvoidedWithinFiveSecondsWhicheverPacketsItTakes(int nodes) {
+        for (long seed = 0; seed < 30; seed++) {
+            scheduler = new Scheduler(seed);
+            found(nodes);
+            Node slow = leader();
+            strike(slow, Fault.LOSS);
+            scheduler.runFor(5000);
+
+            assertThat(allAvoid(List.of(slow)) && !leadsAny(slow)).as("seed %d", seed).isTrue();
+        }
     }
 
     @ParameterizedTest

@@ -28,6 +28,9 @@ final class Probes {
     /** TCP takes at least 200 ms to repeat a lone packet. */
     static final long LOST_PACKET_MS = 150;
 
+    /** Between a node's probes on any of its links. However few those are, a loss of 2% then shows within two seconds. */
+    private static final long USUAL_GAP_MS = 13;
+
     /** At the usual pace few probes would meet a loss of 2%, so after a sign of one they go more often for a while. */
     private static final long HURRIED_GAP_MS = 6;
 
@@ -202,9 +205,8 @@ in.fields().readSigned());
                 link.bestMs = Math.min(link.bestMs, tookMs);
                 link.peakMs = Math.max(link.peakMs, (double) tookMs);
                 hear(link, answer, tookMs);
-                if (loop.elapsedMs() < hurryUntilMs) {
-                    loop.schedule(Math.max(1, HURRIED_GAP_MS - tookMs), () -> sendUnlessOvertaken(link, sentMs));
-                }
+                long gapMs = loop.elapsedMs() < hurryUntilMs ? HURRIED_GAP_MS : USUAL_GAP_MS * links.size();
+                loop.schedule(Math.max(1, gapMs - tookMs), () -> sendUnlessOvertaken(link, sentMs));
             }
         });
     }
