@@ -1,5 +1,7 @@
 package clickledger.core.replica;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Runs callers' work in turns, so that one who asks for much waits only for itself. Work starts on the loop, and may end
- * on any thread.
+ * Runs callers' work in turns, so that one who asks for much waits only for itself. Work other than queries starts on the loop.
+ * It may end on any thread.
  */
 public final class FairQueue {
     /**
@@ -22,7 +24,7 @@ public final class FairQueue {
      */
     public record Limits(int running, int runningPerCaller, int waitingPerCaller, long waitMs) {}
 
-    private record Waiting(long sinceMs, CompletableFuture<Done> turn) {}
+    private record Waiting(long sinceMs, Executor starter, CompletableFuture<Done> turn) {}
 
     private static final class Line {
         final Queue<Waiting> waiting = new ArrayDeque<>();
@@ -43,7 +45,11 @@ public final class FairQueue {
 
     /** Call it on the loop. It fails with {@code OVERLOADED} if too much of this caller's work is waiting. */
     public <T> CompletableFuture<T> run(String caller, Supplier<CompletableFuture<T>> work) {
-        return enter(caller)
+        return run(caller, loop, work);
+    }
+
+    private <T> CompletableFuture<T> run(String caller, Executor starter, Supplier<CompletableFuture<T>> work) {
+        return enter(caller, starter)
                 .thenCompose(_ -> CompletableFuture.completedFuture(work)
                         .thenCompose(Supplier::get)
                         .whenComplete((_, _) -> leave(caller)));
@@ -51,10 +57,19 @@ public final class FairQueue {
 
     /** {@link Loop#query}, in the caller's turn. */
     public <T> CompletableFuture<T> query(String caller, Callable<T> work) {
-        return run(caller, () -> loop.query(work));
+        return run(caller, this::startAmongQueries, () -> loop.query(work));
     }
 
-    private synchronized CompletableFuture<Done> enter(String caller) {
+    /** On busy cores the way through the loop takes ten times as long as a small read, and the turn would be held for all of it. */
+    private void startAmongQueries(Runnable start) {
+        loop.whenDone(loop.query(Executors.callable(start, Done.DONE)), (_, refusal) -> {
+            if (refusal != null) {
+                loop.execute(start);
+            }
+        });
+    }
+
+    private synchronized CompletableFuture<Done> enter(String caller, Executor starter) {
         Line line = lines.computeIfAbsent(caller, _ -> new Line());
         if (running < limits.running() && line.running < limits.runningPerCaller()) {
             start(caller, line);
@@ -63,7 +78,7 @@ public final class FairQueue {
         if (line.waiting.size() == limits.waitingPerCaller()) {
             return CompletableFuture.failedFuture(overloaded());
         }
-        Waiting waiting = new Waiting(loop.elapsedMs(), new CompletableFuture<>());
+        Waiting waiting = new Waiting(loop.elapsedMs(), starter, new CompletableFuture<>());
         line.waiting.add(waiting);
         return waiting.turn();
     }
@@ -85,7 +100,7 @@ public final class FairQueue {
     private void startWaiting(String caller, Line line) {
         Waiting next = line.waiting.remove();
         start(caller, line);
-        loop.execute(() -> {
+        next.starter().execute(() -> {
             if (loop.elapsedMs() - next.sinceMs() <= limits.waitMs()) {
                 next.turn().complete(Done.DONE);
             } else {
