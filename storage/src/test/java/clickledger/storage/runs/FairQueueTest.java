@@ -1,5 +1,8 @@
 package clickledger.storage.runs;
 
+import clickledger.core.replica.Loop;
+import java.util.stream.Stream;
+import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Done;
@@ -52,6 +55,45 @@ class FairQueueTest {
 
         assertThat(stale).isCompletedExceptionally();
         assertThat(started.keySet()).containsExactly("a1", "a2", "a4");
+    }
+
+    @Test
+    void aWaitingQueryGetsItsTurnWhileTheLoopIsBusy() {
+        ManualLoop queryThreads = new ManualLoop();
+        FairQueue turns = new FairQueue(new TwoThreads(loop, queryThreads), new FairQueue.Limits(1, 1, 2, 1000));
+        List<CompletableFuture<Integer>> answers =
+                Stream.of(1, 2, 3).map(number -> turns.query("a", () -> number)).toList();
+
+        queryThreads.run(0);
+
+        assertThat(answers).map(CompletableFuture::resultNow).containsExactly(1, 2, 3);
+    }
+
+    private record TwoThreads(Loop own, Loop queries) implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            own.execute(task);
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {
+            own.schedule(delayMs, task);
+        }
+
+        @Override
+        public long elapsedMs() {
+            return own.elapsedMs();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> background(Callable<T> work) {
+            return own.background(work);
+        }
+
+        @Override
+        public <T> CompletableFuture<T> query(Callable<T> work) {
+            return queries.query(work);
+        }
     }
 
     /** The name's letter is the caller. */
