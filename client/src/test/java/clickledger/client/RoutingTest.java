@@ -227,10 +227,12 @@ class RoutingTest {
     @Timeout(value = 19, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aReadThatOthersOvertakeIsAnsweredThroughAnotherNode() {
         int leader = known().leaderOfAdvertiser(1);
-        script = (id, request) -> id == leader && request.target().endsWith("/ads/7/counts?late") ? gate.join() : ALL_ACCEPTED;
+        script = (id, request) ->
+                id == leader && request.target().endsWith("/ads/7/counts?late") ? gate.join() : ALL_ACCEPTED;
         try (ClickLedgerClient client = options().open()) {
             sendUntil(client, this::allWentToTheirLeaders);
-            while (node(leader).received.stream().noneMatch(request -> request.target().endsWith("late"))) {
+            while (node(leader).received.stream()
+                    .noneMatch(request -> request.target().endsWith("late"))) {
                 CompletableFuture<?> late = client.getAsync("/v1/advertisers/1/ads/7/counts?late");
                 while (!late.isDone()) {
                     client.get("/v1/advertisers/1/counts?quick");

@@ -1,6 +1,5 @@
 package clickledger.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
@@ -17,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that works, but clearly worse than its peers, loses its leads and is named, and no other is. */
 class SlowNodeTest {
@@ -85,7 +85,9 @@ class SlowNodeTest {
             strike(slow, Fault.LOSS);
             scheduler.runFor(5000);
 
-            assertThat(allAvoid(List.of(slow)) && !leadsAny(slow)).as("seed %d", seed).isTrue();
+            assertThat(allAvoid(List.of(slow)) && !leadsAny(slow))
+                    .as("seed %d", seed)
+                    .isTrue();
         }
     }
 

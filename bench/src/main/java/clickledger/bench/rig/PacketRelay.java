@@ -1,23 +1,23 @@
 package clickledger.bench.rig;
 
-import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import java.util.ArrayList;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -97,7 +97,11 @@ final class PacketRelay {
 
     /** The command under which the node must run. */
     List<String> entrance(int node) {
-        return List.of("nsenter", "-n", "-t", Long.toString(Objects.requireNonNull(holders.get(node)).pid()));
+        return List.of(
+                "nsenter",
+                "-n",
+                "-t",
+                Long.toString(Objects.requireNonNull(holders.get(node)).pid()));
     }
 
     /** For all that the node sends from now on. */
@@ -113,8 +117,9 @@ final class PacketRelay {
         holders.put(node.id(), holder);
         TunDevice device = new TunDevice(DEVICE);
         Processes.run("ip", "link", "set", DEVICE, "netns", Long.toString(holder.pid()));
-        Processes.run(Stream.concat(entrance(node.id()).stream(), Stream.of("sh", "-c", ROUTING, callingPorts, "from all"))
-                .toArray(String[]::new));
+        Processes.run(
+                Stream.concat(entrance(node.id()).stream(), Stream.of("sh", "-c", ROUTING, callingPorts, "from all"))
+                        .toArray(String[]::new));
         return device;
     }
 

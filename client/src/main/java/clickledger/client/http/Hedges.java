@@ -109,8 +109,7 @@ final class Hedges {
     }
 
     private boolean hedge(Watched one) {
-        NodeEndpoint other =
-                one.account.savedAnswers < ANSWERS_PER_HEDGE ? null : steering.freeNodeOtherThan(one.node);
+        NodeEndpoint other = one.account.savedAnswers < ANSWERS_PER_HEDGE ? null : steering.freeNodeOtherThan(one.node);
         CompletableFuture<Response> answer = other == null ? null : one.race.startHedge();
         if (other == null || answer == null) {
             return false;

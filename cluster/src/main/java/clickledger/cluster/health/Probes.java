@@ -52,14 +52,15 @@ final class Probes {
 
     /** The sender's last round, as in {@link Slowness.Witness}. It is answered with the receiver's. */
     @Format(value = "health.probe", since = 3)
-    record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs) implements Request<Probe>, Packed {
+    record Probe(long worstMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs)
+            implements Request<Probe>, Packed {
         Probe(Packed.In in) {
             this(
                     in.fields().readSigned(),
                     in.fields().readSigned(),
                     in.fields().readSigned(),
                     in.fields().readSigned(),
-in.fields().readSigned());
+                    in.fields().readSigned());
         }
 
         @Override
@@ -151,7 +152,8 @@ in.fields().readSigned());
                                 link.lastBestMs,
                                 word.usualMs(),
                                 word.usualBestMs(),
-                                word.diskMs(), word.coreWaitMs()));
+                                word.diskMs(),
+                                word.coreWaitMs()));
                     }
                 })
                 .toList();

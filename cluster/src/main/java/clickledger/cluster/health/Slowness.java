@@ -124,12 +124,13 @@ final class Slowness {
         if (all.isEmpty()) {
             return null;
         }
-        // The system runs a thread that has slept before the busy ones, so a starved node may still answer probes in time.
+        // The system runs a thread that has slept before the busy ones, so a starved node may still answer probes in
+        // time.
         if (!round.overworked() && most(all, witness -> isLate(round.coreWaitMs(), witness.coreWaitMs()))) {
             return new Finding(
                     Cause.STARVED,
-                    "other programs leave it short of CPU (10 ms of work wait " + round.coreWaitMs() + " ms for a core, and on the others "
-                            + median(all, Witness::coreWaitMs) + ")");
+                    "other programs leave it short of CPU (10 ms of work wait " + round.coreWaitMs()
+                            + " ms for a core, and on the others " + median(all, Witness::coreWaitMs) + ")");
         }
         boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
         // Work explains only the waits for a core, and the node's own timer shows how long one takes.

@@ -42,7 +42,7 @@ class SlownessTest {
                                     : new Witness(2, 1, 2, 1, 30, 30))
                             .toList(),
                     30,
-30,
+                    30,
                     random.nextInt(500),
                     false,
                     null));
@@ -60,8 +60,10 @@ class SlownessTest {
                                     levelMs,
                                     random.nextInt(levelMs, 3 * levelMs),
                                     levelMs,
-                                    random.nextInt(levelMs, 3 * levelMs), random.nextInt(levelMs, 3 * levelMs)))
-                            .toList(), random.nextInt(levelMs, 3 * levelMs),
+                                    random.nextInt(levelMs, 3 * levelMs),
+                                    random.nextInt(levelMs, 3 * levelMs)))
+                            .toList(),
+                    random.nextInt(levelMs, 3 * levelMs),
                     random.nextInt(levelMs, 3 * levelMs),
                     random.nextInt(levelMs),
                     false,

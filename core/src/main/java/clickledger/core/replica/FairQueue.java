@@ -1,7 +1,5 @@
 package clickledger.core.replica;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,6 +8,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -62,7 +61,11 @@ public final class FairQueue {
 
     /** On busy cores the way through the loop takes ten times as long as a small read, and the turn would be held for all of it. */
     private void startAmongQueries(Runnable start) {
-        loop.whenDone(loop.query(Executors.callable(start, Done.DONE)), (_, refusal) -> {
+        CompletableFuture<Done> started = loop.query(() -> {
+            start.run();
+            return Done.DONE;
+        });
+        loop.whenDone(started, (_, refusal) -> {
             if (refusal != null) {
                 loop.execute(start);
             }

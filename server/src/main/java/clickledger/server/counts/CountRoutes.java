@@ -70,11 +70,11 @@ public final class CountRoutes {
         return List.of(
                 dashboard("/v1/advertisers/{advertiser}/ads/{ad}/counts", "One ad's counts over time")
                         .query(LedgerQueries.STEP)
-.atMostRows(LedgerQueries::mostWindows)
+                        .atMostRows(LedgerQueries::mostWindows)
                         .json(Counts.class, call -> counts(call, call.id("ad"))),
                 dashboard("/v1/advertisers/{advertiser}/counts", "An advertiser's counts over time")
                         .query(LedgerQueries.STEP)
-.atMostRows(LedgerQueries::mostWindows)
+                        .atMostRows(LedgerQueries::mostWindows)
                         .json(Counts.class, call -> counts(call, null)),
                 dashboard("/v1/advertisers/{advertiser}/ads", "An advertiser's ads, highest cost first")
                         .json(Ads.class, this::ads));

@@ -1,6 +1,5 @@
 package clickledger.server.counts;
 
-import java.util.concurrent.TimeUnit;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
@@ -14,6 +13,7 @@ import clickledger.server.http.Route;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,22 +41,18 @@ public final class LedgerQueries {
 
     public static CountReads.ReadCounts counts(Call call, @Nullable Long adId, Page page) {
         return new CountReads.ReadCounts(
-                call.id("advertiser"),
-                adId,
-                range(call),
-step(call),
-                call.optionalTimeMs(AS_OF.name()),
-                page);
+                call.id("advertiser"), adId, range(call), step(call), call.optionalTimeMs(AS_OF.name()), page);
     }
 
     /** Where the clocks change, an hour or a day is shorter than usual. */
     static long mostWindows(Call call) {
         TimeRange range = range(call);
-        long shortestMs = TimeUnit.MINUTES.toMillis(switch (step(call)) {
-            case MINUTE -> 1;
-            case HOUR -> 30;
-            case DAY -> 12 * 60;
-        });
+        long shortestMs = TimeUnit.MINUTES.toMillis(
+                switch (step(call)) {
+                    case MINUTE -> 1;
+                    case HOUR -> 30;
+                    case DAY -> 12 * 60;
+                });
         return range.toMs() / shortestMs - range.fromMs() / shortestMs + 2;
     }
 

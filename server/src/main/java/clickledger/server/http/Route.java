@@ -1,6 +1,5 @@
 package clickledger.server.http;
 
-import java.util.function.ToLongFunction;
 import clickledger.core.tokens.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,18 @@
 package clickledger.storage.runs;
 
-import clickledger.core.replica.Loop;
-import java.util.stream.Stream;
-import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
+import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.testkit.ManualLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
