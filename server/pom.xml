@@ -4,7 +4,7 @@
   <parent>
     <groupId>clickledger</groupId>
     <artifactId>clickledger</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>clickledger-server</artifactId>
   <description>The HTTP API and the wiring of one node.</description>
@@ -27,6 +27,16 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>${zstd.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+      <version>10.10</version>
     </dependency>
     <dependency>
       <groupId>com.github.spullara.mustache.java</groupId>

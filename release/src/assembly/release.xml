@@ -8,6 +8,9 @@
       <source>../clickledger</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>target/licences/THIRD-PARTY.txt</source>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -8,6 +8,12 @@ let current;
 export async function openSession() {
   /** @type {[Api.Identity, Api.Status, {offsets: Api.Offset[]}]} */
   const [identity, status, zone] = await Promise.all([get("/v1/whoami"), get("/v1/status"), get("/v1/zone")]);
+  // An agency sees one of its advertisers at a time: that of the address, or else the one before.
+  const wanted = /^#\/advertisers\/(\d+)/.exec(location.hash)?.[1] ?? sessionStorage.getItem("advertiser");
+  if (wanted && identity.advertiser_ids?.length > 1 && identity.advertiser_ids.includes(wanted)) {
+    identity.advertiser_id = wanted;
+    sessionStorage.setItem("advertiser", wanted);
+  }
   current = { identity, billing: status.billing, offsets: zone.offsets };
 }
 

@@ -12,6 +12,7 @@ declare namespace Api {
     name: string;
     role: Role;
     advertiser_id: string | null;
+    advertiser_ids: string[];
   }
   interface Offset {
     from_ms: number;

@@ -37,8 +37,9 @@ export function sections() {
  * What surrounds every page.
  * @param {HTMLElement} main
  * @param {() => void} signOut
+ * @param {(advertiser: string) => void} turnTo
  */
-export function frame(main, signOut) {
+export function frame(main, signOut, turnTo) {
   const { identity, billing } = session();
   const role = identity.advertiser_id ? `advertiser ${identity.advertiser_id}` : identity.role;
   return [
@@ -55,6 +56,7 @@ export function frame(main, signOut) {
       h(
         "div",
         { class: "account" },
+        identity.advertiser_ids?.length > 1 && advertiserChoice(turnTo),
         h("span", { class: "who" }, h("strong", {}, identity.name), h("span", { class: "muted" }, role)),
         themePicker(),
         h("button", { click: signOut }, "Sign out"),
@@ -77,4 +79,13 @@ export function markSection(pagePath) {
   const links = [...document.querySelectorAll(".top nav a")];
   const current = links.findLast((link) => href(pagePath).startsWith(link.getAttribute("href") ?? ""));
   links.forEach((link) => (link.ariaCurrent = link === current ? "page" : null));
+}
+
+/** @param {(advertiser: string) => void} turnTo */
+function advertiserChoice(turnTo) {
+  const { advertiser_id, advertiser_ids } = session().identity;
+  const options = advertiser_ids.map((id) => h("option", { value: id, selected: id === advertiser_id }, id));
+  const choice = h("select", { name: "advertiser", "aria-label": "Advertiser" }, options);
+  choice.addEventListener("change", () => turnTo(choice.value));
+  return choice;
 }

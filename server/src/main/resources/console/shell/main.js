@@ -30,8 +30,27 @@ function showConsole() {
   const signal = nextScreen();
   const main = h("main");
   addEventListener("unauthorized", () => showSignIn("Your token is no longer valid."), { signal });
-  fill(document.body, frame(main, signOut));
+  fill(document.body, frame(main, signOut, turnTo));
   showPages(main, signal);
+}
+
+/** @param {string} advertiser */
+function turnTo(advertiser) {
+  history.replaceState(null, "", `#/advertisers/${advertiser}`);
+  nextScreen();
+  resume();
+}
+
+/** Takes the signed token of a portal's link out of the address, and says whether there was one. */
+function takeLinkedToken() {
+  const [path, search] = location.hash.split("?");
+  const query = new URLSearchParams(search);
+  const linked = query.get("token");
+  if (!linked || !/^[\w-]+\.[\w-]+\.[\w-]+$/.test(linked)) return false;
+  query.delete("token");
+  history.replaceState(null, "", query.size ? `${path}?${query}` : path);
+  token.set(linked);
+  return true;
 }
 
 function signOut() {
@@ -58,5 +77,10 @@ function resume() {
 
 applyTheme();
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", applyTheme);
-if (token.get()) resume();
+addEventListener("hashchange", () => {
+  if (!takeLinkedToken()) return;
+  nextScreen();
+  resume();
+});
+if (takeLinkedToken() || token.get()) resume();
 else showSignIn();

@@ -61,6 +61,26 @@ class ReleaseTest {
     }
 
     @Test
+    void namesTheLicencesOfItsLibraries() {
+        assertThat(home.resolve("THIRD-PARTY.txt"))
+                .content()
+                .contains("netty-codec-http", "duckdb_jdbc")
+                .doesNotContain("junit", "Unknown license");
+    }
+
+    @Test
+    void theFirstGuideEndsInAnInvoice() throws Exception {
+        String guide = Files.readString(home.resolve("docs/guides/first-invoice.md"));
+        int start = guide.indexOf("cat > clicks.csv");
+        String script = guide.substring(start, guide.indexOf("```", start))
+                .replace("7400", Integer.toString(port))
+                .replace(".local/first", ".local/demo");
+
+        assertThat(succeed(script)).contains("0.65");
+        assertThat(home.resolve("invoice.html")).content().contains("0.65");
+    }
+
+    @Test
     void theReadmeCountsARetriedClickOnce() throws Exception {
         String readme = Files.readString(home.resolve("README.md"));
         int start = readme.indexOf("./clickledger local up");

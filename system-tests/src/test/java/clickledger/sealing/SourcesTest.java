@@ -91,6 +91,44 @@ class SourcesTest {
     }
 
     @Test
+    void aWarehouseGetsEachPeriodsEntriesAsTheFeedHasThemAndNoRawClicks() {
+        Path warehouse = folder.resolve("warehouse");
+        for (int day = 5; day <= 8; day++) {
+            run("export", "--ledger-only", "--period", "2027-01-0" + day, "--into", warehouse.toString())
+                    .succeeded();
+        }
+
+        assertThat(new ForgedExport(warehouse.resolve("2027-01-08"))
+                        .sql(
+                                "SELECT concat_ws(' ', entry_id, revision, cost_delta_micros, billing_period, epoch_ms(window_start))"
+                                        + " FROM '" + warehouse + "/*/ledger/entries-*.parquet'"))
+                .anyMatch(entry -> entry.contains(" 2 -7 2027-01-08 "))
+                .containsExactlyInAnyOrderElementsOf(admin.read("/v1/feed")
+                        .get("entries")
+                        .valueStream()
+                        .map(entry -> String.join(
+                                " ",
+                                entry.get("entry_id").asString(),
+                                entry.get("revision").asString(),
+                                entry.get("cost_delta_micros").asString(),
+                                entry.get("billing_period").asString(),
+                                Long.toString(
+                                        Instant.parse(entry.get("window_start").asString())
+                                                .toEpochMilli())))
+                        .toList());
+        assertThat(warehouse.resolve("2027-01-08")).isDirectoryNotContaining("glob:**/click-*");
+        assertThat(run(
+                                "export",
+                                "--ledger-only",
+                                "--period",
+                                "2027-01-08",
+                                "--into",
+                                folder.resolve("audit").toString())
+                        .err())
+                .contains("holds a full export");
+    }
+
+    @Test
     void anEmptyDayHasNoRowsAndAnOpenOneNoTable() {
         assertThat(admin.get("/v1/periods/2027-01-07/sources.csv").text())
                 .hasLineCount(1)

@@ -30,6 +30,12 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--period", required = true, paramLabel = "DAY", description = "The period, such as 2027-01-05.")
     private LocalDate period;
 
+    @Option(
+            names = "--ledger-only",
+            description =
+                    "For a warehouse: entries with entry_id and revision, invoices and credits, and no raw clicks.")
+    private boolean ledgerOnly;
+
     @ArgGroup(multiplicity = "1")
     private Place place;
 
@@ -55,10 +61,9 @@ public final class ExportCommand implements Callable<Integer> {
         List<Path> neighbours = shared == null ? List.of() : shared.neighboursOf(period);
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(DOWNLOAD_TIMEOUT).open()) {
-
+            Exporter exporter = new Exporter(client, period, part -> output.progress("exported %s", part));
             output.report(
-                    new Exporter(client, period, part -> output.progress("exported %s", part))
-                            .exportTo(folder, neighbours),
+                    ledgerOnly ? exporter.exportLedgerTo(folder) : exporter.exportTo(folder, neighbours),
                     done -> output.line(
                             "Wrote %,d files of %s to %s; %,d were at hand already. The seal's hash is %s.",
                             done.files(), period, folder, done.reusedFiles(), done.sealHash()));

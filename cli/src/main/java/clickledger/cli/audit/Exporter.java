@@ -12,6 +12,7 @@ import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.Table;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -52,10 +53,7 @@ final class Exporter {
 
     /** Fetches no archive file of which the folder or one of the neighbouring exports has a sound copy. */
     Exported exportTo(Path path, List<Path> neighbours) throws IOException, InterruptedException {
-        Response document = client.request("GET", periodPath + "/seal", null);
-        if (document.status() != 200) {
-            throw ApiException.of(document);
-        }
+        Response document = fetchSeal();
         SealedPeriod seal = SealedPeriod.parse(document.body());
         try (ExportFolder folder = new ExportFolder(path, document.body(), neighbours)) {
             ExportWriter writer = new ExportWriter(folder);
@@ -75,6 +73,34 @@ final class Exporter {
             return new Exported(
                     period, Hashing.of(document.body()), writer.finish(), reusedFiles.sum(), fetchedBytes.sum());
         }
+    }
+
+    /** The entries with their ids and revisions, the invoices and the credits, but nothing of the archive. */
+    Exported exportLedgerTo(Path path) throws IOException {
+        Response document = fetchSeal();
+        SealedPeriod seal = SealedPeriod.parse(document.body());
+        if (Files.exists(path.resolve("empty"))) {
+            throw new IOException(path + " holds a full export; give --ledger-only a folder of its own");
+        }
+        try (ExportFolder folder = new ExportFolder(path, document.body(), List.of())) {
+            ExportWriter writer = new ExportWriter(folder);
+            new PeriodEntries(client, period).write(seal.ledgerShards().size(), writer);
+            for (int i = 0; i < seal.ledgerShards().size(); i++) {
+                onExported.accept(exportLedger(ShardId.ledger(i), List.of(Table.INVOICES, Table.LINES), writer));
+            }
+            if (seal.credits() != null) {
+                onExported.accept(exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
+            }
+            return new Exported(period, Hashing.of(document.body()), folder.finish(), 0, 0);
+        }
+    }
+
+    private Response fetchSeal() {
+        Response document = client.request("GET", periodPath + "/seal", null);
+        if (document.status() != 200) {
+            throw ApiException.of(document);
+        }
+        return document;
     }
 
     private void runAll(List<Callable<ShardId>> parts) throws IOException, InterruptedException {

@@ -28,6 +28,10 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
 
     public NodeConfig {
         requireSeparateBuckets(settings);
+        if (settings.find(Setting.PORTAL_KEYS).isPresent()
+                != settings.find(Setting.PORTAL_AUDIENCE).isPresent()) {
+            throw new ConfigException("settings portal.keys and portal.audience must both be given");
+        }
     }
 
     /** Whether the folder has both files that {@link #read} needs. */

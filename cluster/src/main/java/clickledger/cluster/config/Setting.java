@@ -45,6 +45,8 @@ public record Setting<T>(String name, String fallback, String expected, Function
             new Setting<>("http.certificate", "node.pem", "a PEM file", Path::of);
     public static final Setting<Path> HTTP_KEY = new Setting<>("http.key", "node.key", "a PKCS #8 PEM file", Path::of);
     public static final Setting<Validity> ADMIN_TOKEN = choice("admin.token", "valid", Validity.class);
+    public static final Setting<Path> PORTAL_KEYS = new Setting<>("portal.keys", "", "a file with a JWK set", Path::of);
+    public static final Setting<String> PORTAL_AUDIENCE = new Setting<>("portal.audience", "", "a text", text -> text);
     public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "", "64m");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
@@ -94,6 +96,8 @@ public record Setting<T>(String name, String fallback, String expected, Function
             HTTP_CERTIFICATE,
             HTTP_KEY,
             ADMIN_TOKEN,
+            PORTAL_KEYS,
+            PORTAL_AUDIENCE,
             MEMORY_HEAP,
             MEMORY_IDS,
             RECOUNT_THREADS,

@@ -102,7 +102,7 @@ public final class ExportFolder implements AutoCloseable {
     }
 
     /** Completes the export, and returns how many files it has. */
-    int finish() throws IOException {
+    public int finish() throws IOException {
         Optional<String> foreign =
                 Export.firstFile(folder, name -> !hashes.containsKey(name) && !name.startsWith(WORK + "/"));
         if (foreign.isPresent()) {

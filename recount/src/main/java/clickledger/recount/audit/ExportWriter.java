@@ -20,10 +20,15 @@ public record ExportWriter(ExportFolder folder) {
 
     /** Writes rows of text, in the order of the table's columns, as one or more Parquet files. */
     public void addTable(int ledgerShard, Table table, Iterator<List<String>> rows) throws IOException {
+        addFiles(Export.tablePrefix(ledgerShard, table), table.definition(), rows);
+    }
+
+    /** The same for any columns, given as {@code CREATE TABLE} takes them. */
+    public void addFiles(String prefix, String definition, Iterator<List<String>> rows) throws IOException {
         Path text = folder.draft();
         for (int part = 0; part == 0 || rows.hasNext(); part++) {
             try (Writer out = Files.newBufferedWriter(text)) {
-                out.write(String.join(",", table.columns()) + "\n");
+                out.write(String.join(",", Table.columnsOf(definition)) + "\n");
                 for (int written = 0; written < ROWS_A_FILE && rows.hasNext(); written++) {
                     out.write(rows.next().stream()
                             .map(value -> '"' + value.replace("\"", "\"\"") + '"')
@@ -32,13 +37,10 @@ public record ExportWriter(ExportFolder folder) {
             }
             try (Database database = new Database(CONVERSION, folder.draft())) {
                 database.set("text", Database.pattern(text));
-                database.execute("SET preserve_insertion_order = true; CREATE TABLE part (" + table.definition() + ")");
+                database.execute("SET preserve_insertion_order = true; CREATE TABLE part (" + definition + ")");
                 database.execute(
                         "COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false, ALLOW_QUOTED_NULLS false)");
-                save(
-                        database,
-                        "part",
-                        Export.tablePrefix(ledgerShard, table) + String.format(Locale.ROOT, "%05d.parquet", part));
+                save(database, "part", prefix + String.format(Locale.ROOT, "%05d.parquet", part));
             }
         }
     }

@@ -35,6 +35,10 @@ public enum Table {
     }
 
     public List<String> columns() {
+        return columnsOf(definition);
+    }
+
+    public static List<String> columnsOf(String definition) {
         return Arrays.stream(definition.split(", "))
                 .map(column -> column.substring(0, column.indexOf(' ')))
                 .toList();

@@ -5,7 +5,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body. It takes memory only as its bytes arrive or are unpacked, so a promise of length costs nothing. */
@@ -15,7 +14,7 @@ final class Body {
 
     private final MemoryBudget.Lease lease;
     private final int maxBytes;
-    private final boolean gzipped;
+    private final ContentEncoding encoding;
     private final int expectedBytes;
     private final @Nullable Spare spare;
     private byte[] bytes = EMPTY;
@@ -33,7 +32,7 @@ final class Body {
         this.spare = spare;
         this.lease = lease;
         this.maxBytes = maxBytes;
-        gzipped = isGzip(encoding);
+        this.encoding = ContentEncoding.of(encoding);
         if (declared > maxBytes) {
             throw tooLarge();
         }
@@ -61,19 +60,21 @@ final class Body {
     /** The whole body, or null if it unpacks to more than {@code effortBytes} and may still be within its limit. */
     @Nullable
     Bytes unpack(int effortBytes) {
-        if (!gzipped) {
+        if (encoding == ContentEncoding.IDENTITY) {
             return size > effortBytes ? null : new Bytes(bytes, size);
         }
         int wanted = Math.min(effortBytes, maxBytes) + 1;
         byte[] unpacked = EMPTY;
         int length = 0;
-        try (InputStream in = Gzip.unpacking(new ByteArrayInputStream(bytes, 0, size))) {
+        try (InputStream in = encoding.unpacking(new ByteArrayInputStream(bytes, 0, size))) {
             while (length == unpacked.length && length < wanted) {
                 unpacked = grow(unpacked, Math.min(wanted, doubled(length)));
                 length += in.readNBytes(unpacked, length, unpacked.length - length);
             }
         } catch (IOException e) {
-            throw Problem.invalid("Content-Encoding is gzip, but the body is not valid gzip: " + Gzip.describe(e));
+            String name = Values.nameOf(encoding);
+            throw Problem.invalid(
+                    "Content-Encoding is " + name + ", but the body is not valid " + name + ": " + Gzip.describe(e));
         }
         if (length > maxBytes) {
             throw tooLarge();
@@ -102,15 +103,5 @@ final class Body {
 
     private static int doubled(int length) {
         return Math.max(FIRST_BYTES, 2 * length);
-    }
-
-    private static boolean isGzip(String encoding) {
-        return switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "identity", "" -> false;
-            case "gzip", "x-gzip" -> true;
-            default ->
-                throw Problem.unsupported(
-                        "Content-Encoding " + Values.quote(encoding) + " is not supported; use gzip or none");
-        };
     }
 }

@@ -1,22 +1,25 @@
 package clickledger.server.http;
 
 import clickledger.core.tokens.Role;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Who sent a request.
  *
  * @param name the token's name, which is no secret
- * @param advertiserId the one advertiser that an {@link Role#ADVERTISER} token may see
+ * @param advertiserIds those that an {@link Role#ADVERTISER} token may see. Only a signed one has several
  */
-public record Caller(String name, Role role, @Nullable Long advertiserId) {
+public record Caller(String name, Role role, List<Long> advertiserIds) {
     /** Stands for those without a token. No token has this name. */
     static final String NOBODY = "";
 
     /** Refuses a token that is tied to another advertiser. */
     public void requireAdvertiser(long wanted) {
-        if (advertiserId != null && advertiserId != wanted) {
-            throw Problem.forbidden("this token may read only advertiser " + advertiserId);
+        if (role == Role.ADVERTISER && !advertiserIds.contains(wanted)) {
+            throw Problem.forbidden("this token may read only "
+                    + (advertiserIds.size() == 1
+                            ? "advertiser " + advertiserIds.getFirst()
+                            : "the advertisers that it names"));
         }
     }
 }

@@ -22,6 +22,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     static final int SOURCE = 5;
     static final int CURRENCY = 6;
 
+    private static final int MAX_CLICKS = 100_000;
     private static final int MAX_SOURCE_CHARACTERS = 128;
 
     /** Where a request's clicks differ more often than this, learning their layouts costs more than it saves. */
@@ -53,6 +54,11 @@ final class ClickReader extends ItemReader<ClickPart> {
         this.currency = currency;
         this.layouts = layouts;
         fitted = layouts.fitted;
+    }
+
+    @Override
+    int maxItems() {
+        return MAX_CLICKS;
     }
 
     @Override
@@ -110,8 +116,7 @@ final class ClickReader extends ItemReader<ClickPart> {
             int sourceBytes = Math.max(0, source.length());
             int expected = bodyBytes / (OTHER_JSON_BYTES + clickId.length() + sourceBytes) + 1;
             clicks = new ParsedClicks(
-                    Math.min(ParsedBatch.MAX_ITEMS, expected),
-                    ClickIds.likelyPackedLength(clickId.length()) + sourceBytes);
+                    Math.min(MAX_CLICKS, expected), ClickIds.likelyPackedLength(clickId.length()) + sourceBytes);
         }
         return new ClickPart(clicks, Math.min(clicks.room(), clicks.room() / shards + SPARE_ITEMS));
     }

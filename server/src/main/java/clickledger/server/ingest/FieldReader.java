@@ -8,12 +8,14 @@ import clickledger.server.http.Values;
 import com.ethlo.time.MutableDateTimeBuffer;
 import java.math.BigInteger;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Checks and converts a field's value. A good value makes no object; a bad one a {@link Problem}. */
 final class FieldReader {
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
+    private static final Pattern DIGITS = Pattern.compile("[0-9]{1,13}");
 
     private @Nullable MutableDateTimeBuffer time;
 
@@ -56,8 +58,17 @@ final class FieldReader {
     }
 
     long costMicros(String name, JsonValue json) {
-        requireWhole(name, json, "a whole number of micros");
-        long cost = json.whole();
+        long cost;
+        if (json.token() == JsonToken.VALUE_STRING) {
+            if (!DIGITS.matcher(json.text()).matches()) {
+                throw Problem.invalid(name + " " + Values.quote(json.text())
+                        + " must be a whole number of micros, of at most 13 digits");
+            }
+            cost = Long.parseLong(json.text());
+        } else {
+            requireWhole(name, json, "a whole number of micros");
+            cost = json.whole();
+        }
         if (!isCost(cost)) {
             throw Problem.invalid(name + " " + Values.quote(json.text()) + " is out of range; it must be from 0 to "
                     + MAX_COST_MICROS);

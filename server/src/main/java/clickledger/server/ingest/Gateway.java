@@ -12,6 +12,7 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
 import clickledger.server.http.Json;
+import clickledger.server.http.Parameter;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -30,6 +31,15 @@ public final class Gateway {
     private static final int USUAL_CLICKS_PER_SHARD = 1 << 17;
 
     private static final int USUAL_VERDICTS_PER_SHARD = 1 << 15;
+
+    private static final Parameter ON_REJECTED = Parameter.optional(
+            "on_rejected", "fail (the default) answers 422 if any item is rejected. continue answers 200 instead.");
+
+    /** A log shipper reads only the status, and may send a batch again for ever if that is no success. */
+    private enum OnRejected {
+        FAIL,
+        CONTINUE
+    }
 
     private final String currency;
     private final KnownLayouts layouts = new KnownLayouts();
@@ -89,13 +99,12 @@ public final class Gateway {
         return List.of(
                 Route.post("/v1/clicks", "Store clicks")
                         .allow(Role.INGEST)
+                        .query(ON_REJECTED)
                         .takesBatchesOf(ClickItem.class, MAX_BODY_BYTES, clicks::admit)
-                        .to(
-                                WriteAnswer.class,
-                                call -> clicks.take(call, new ClickReader(currency, layouts))
-                                        .thenApply(answer -> reply(answer, clickCounts))),
+                        .to(WriteAnswer.class, this::takeClicks),
                 Route.post("/v1/verdicts", "Void clicks, or retract voids")
                         .allow(Role.FRAUD)
+                        .query(ON_REJECTED)
                         .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, this::admitVerdicts)
                         .to(WriteAnswer.class, this::takeVerdicts));
     }
@@ -107,16 +116,24 @@ public final class Gateway {
         }
     }
 
+    private CompletableFuture<Reply> takeClicks(Call call) {
+        OnRejected onRejected = call.choice(ON_REJECTED.name(), OnRejected.FAIL);
+        return clicks.take(call, new ClickReader(currency, layouts))
+                .thenApply(answer -> reply(answer, onRejected, clickCounts));
+    }
+
     private CompletableFuture<Reply> takeVerdicts(Call call) {
+        OnRejected onRejected = call.choice(ON_REJECTED.name(), OnRejected.FAIL);
         String token = call.caller().name();
         return verdicts.take(call, new VerdictReader(token)).thenApply(answer -> {
             verdictPace.answered(token, Objects.requireNonNull(answer.pending()));
-            return reply(answer, verdictCounts);
+            return reply(answer, onRejected, verdictCounts);
         });
     }
 
-    private static Reply reply(WriteAnswer answer, ItemCounts counts) {
+    private static Reply reply(WriteAnswer answer, OnRejected onRejected, ItemCounts counts) {
         counts.add(answer);
-        return Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson());
+        int status = onRejected == OnRejected.CONTINUE && answer.retry() == 0 ? 200 : answer.httpStatus();
+        return Reply.of(status, Json.CONTENT_TYPE, answer.toJson());
     }
 }

@@ -22,6 +22,11 @@ abstract class ItemReader<P extends ItemGroup> {
         this.names = names;
     }
 
+    /** Of one request. */
+    int maxItems() {
+        return ParsedBatch.MAX_ITEMS;
+    }
+
     /** Takes the value for the field with that number, or throws a {@link Problem}. */
     abstract void readField(int field, String name, JsonValue json, FieldReader values);
 

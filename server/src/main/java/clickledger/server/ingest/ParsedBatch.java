@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The items of one request, sorted into parts by click shard as they are read. */
 final class ParsedBatch<P extends ItemGroup> {
+    /** Of one part, and of a request unless its reader allows more. */
     static final int MAX_ITEMS = 10_000;
+
     /** More than the most clicks can take, so only long verdicts are ever split. */
     private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);
 
     private final ItemReader<P> reader;
     private final ShardMap map;
     private final int bodyBytes;
+    private final int maxItems;
     private final List<@Nullable P> openParts;
     private final List<Routed<P>> parts = new ArrayList<>();
     private final List<ItemResult> invalid = new ArrayList<>();
@@ -34,6 +37,7 @@ final class ParsedBatch<P extends ItemGroup> {
         this.map = map;
         int shards = map.clickShards().size();
         this.reader = reader;
+        maxItems = reader.maxItems();
         this.bodyBytes = bodyBytes;
         openParts = new ArrayList<>(Collections.nCopies(shards, null));
     }
@@ -44,11 +48,15 @@ final class ParsedBatch<P extends ItemGroup> {
 
     /** Gives the next position to the item that was read last, or to its fault. */
     void add(@Nullable String fault) {
-        if (items == MAX_ITEMS) {
-            throw Problem.tooLarge("the request has more than the limit of " + MAX_ITEMS + " items");
+        if (items == maxItems) {
+            throw Problem.tooLarge("the request has more than the limit of " + maxItems + " items");
         }
         if (fault == null) {
             reader.addTo(partFor(map.clickShardOfKey(reader.key()).index()), items);
+        } else if (invalid.size() == MAX_ITEMS) {
+            // Two bytes make an invalid item, and its result takes a hundred times that.
+            throw Problem.tooLarge(
+                    "over " + MAX_ITEMS + " items are invalid, so nothing was stored. Item " + items + ": " + fault);
         } else {
             invalid.add(ItemResult.invalid(items, fault));
         }
@@ -76,7 +84,7 @@ final class ParsedBatch<P extends ItemGroup> {
 
     private P partFor(int shard) {
         P part = openParts.get(shard);
-        if (part == null || part.bytes() > FULL_PART_BYTES) {
+        if (part == null || part.items() == MAX_ITEMS || part.bytes() > FULL_PART_BYTES) {
             P full = part;
             part = reader.newPart(bodyBytes, openParts.size());
             openParts.set(shard, part);

@@ -31,6 +31,7 @@ import clickledger.server.explain.StoryRoutes;
 import clickledger.server.explain.VerdictLookupRoutes;
 import clickledger.server.fraud.RawClickRoutes;
 import clickledger.server.fraud.RuleRoutes;
+import clickledger.server.http.Authenticator;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;
 import clickledger.server.http.NodeServices;
@@ -44,6 +45,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP API: the route table, and the server that serves it. */
@@ -59,6 +61,7 @@ public final class HttpApi implements AutoCloseable {
             HttpLimits limits,
             NodeServices node,
             TokenCache.Config tokenConfig,
+            UnaryOperator<Authenticator> moreTokens,
             List<Route> moreRoutes)
             throws IOException {
         tokens = new TokenCache(node.shards(), node.nodes(), tokenConfig);
@@ -66,7 +69,10 @@ public final class HttpApi implements AutoCloseable {
         HttpMetrics metrics = new HttpMetrics(node.metrics());
 
         server = new HttpServer(
-                address, tls, limits, new HttpServer.Service(routes, tokens, metrics, () -> Tempo.of(node)));
+                address,
+                tls,
+                limits,
+                new HttpServer.Service(routes, moreTokens.apply(tokens), metrics, () -> Tempo.of(node)));
         metrics.watch(server);
         tokens.poll();
     }
@@ -77,10 +83,11 @@ public final class HttpApi implements AutoCloseable {
             @Nullable SslContext tls,
             NodeServices node,
             TokenCache.Config tokenConfig,
+            UnaryOperator<Authenticator> moreTokens,
             List<Route> moreRoutes)
             throws IOException {
         HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
-        return new HttpApi(address, tls, limits, node, tokenConfig, moreRoutes);
+        return new HttpApi(address, tls, limits, node, tokenConfig, moreTokens, moreRoutes);
     }
 
     /** From now on every request gets a 503 that says why, so that its sender tries another node. */

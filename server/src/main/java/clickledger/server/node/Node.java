@@ -29,6 +29,7 @@ import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.server.admin.auth.SignedTokens;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.SideDisks;
@@ -165,6 +166,7 @@ public final class Node implements AutoCloseable {
                         config.configDir(),
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
+                tokens -> SignedTokens.besides(tokens, config),
                 Stream.concat(
                                 Stream.of(new SourcesRoute(services, RecountService.folderOf(config)).route()),
                                 new ConsoleRoutes().routes().stream())

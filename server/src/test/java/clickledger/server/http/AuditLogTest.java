@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class AuditLogTest {
-    private static final Caller BOOKS = new Caller("books", Role.FINANCE, null);
+    private static final Caller BOOKS = new Caller("books", Role.FINANCE, List.of());
 
     private final List<String> lines = new ArrayList<>();
     private long nowNs = TimeUnit.DAYS.toNanos(1);

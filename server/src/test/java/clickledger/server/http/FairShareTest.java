@@ -57,7 +57,7 @@ class FairShareTest {
                             Route.post("/items", "A write")
                                     .takesBatchesOf(String.class, 1 << 20, _ -> {})
                                     .json(String.class, _ -> completedFuture(""))),
-                    token -> new Caller(token, Role.OPERATOR, null),
+                    token -> new Caller(token, Role.OPERATOR, List.of()),
                     (_, _, _) -> {},
                     () -> Tempo.of(3, 3, 3)));
 

@@ -103,6 +103,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new NodeServices(
                             spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
+                    tokens -> tokens,
                     moreRoutes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

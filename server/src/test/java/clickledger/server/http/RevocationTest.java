@@ -38,7 +38,7 @@ class RevocationTest {
                                 reading.complete(Done.DONE);
                                 return firstStep.thenCompose(_ -> call.whileWanted(this::act));
                             })),
-                    token -> revoked ? null : new Caller(token, Role.OPERATOR, null),
+                    token -> revoked ? null : new Caller(token, Role.OPERATOR, List.of()),
                     (_, _, _) -> {},
                     () -> Tempo.of(3, 3, 3)));
 

@@ -20,6 +20,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
 import clickledger.server.http.TestClient.Answer;
+import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,55 @@ class GatewayTest {
                     .isEqualTo("{\"accepted\":1,\"duplicate\":0,\"rejected\":0,\"retry\":0,\"results\":[]}");
         });
         assertThat(cluster.attempts).hasSize(6).endsWith(new Attempt("latin", 17, 4211, NOW_MS, 250_000, "é"));
+    }
+
+    @Test
+    void takesWholeZstdWithinItsLimits() {
+        byte[] packed = Zstd.compress(click("z").getBytes(UTF_8));
+        byte[] hugeWindow = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD, 0, (byte) 0x88, 8, 0, 0, '[', 9, 0, 0, ']'};
+
+        for (int length = 1; length < packed.length; length++) {
+            assertThat(postZstd(Arrays.copyOf(packed, length)).detail()).contains("not valid zstd");
+        }
+        assertThat(postZstd(Arrays.copyOf(packed, packed.length + 1)).detail()).contains("not valid zstd");
+        assertThat(postZstd(hugeWindow).detail()).contains("too much memory");
+        assertThat(postZstd(Zstd.compress(new byte[17 << 20])).status()).isEqualTo(413);
+        assertThat(cluster.attempts).isEmpty();
+        assertThat(postZstd(packed).status()).isEqualTo(200);
+        assertThat(cluster.attempts).hasSize(1);
+    }
+
+    private Answer postZstd(byte[] body) {
+        return client.post("/v1/clicks", body, "Content-Encoding", "zstd");
+    }
+
+    @Test
+    void aShipperMayAskForSuccessDespiteRejectionsButNeverDespiteARetry() {
+        String body = "[" + click("a").replace("250000", "\"250000\"") + ",{}]";
+
+        assertThat(client.post("/v1/clicks?on_rejected=skip", body).status()).isEqualTo(400);
+        Answer answer = client.post("/v1/clicks?on_rejected=continue", body);
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.json().get("rejected").asInt()).isOne();
+        assertThat(cluster.attempts).containsExactly(new Attempt("a", 17, 4211, NOW_MS, 250_000, null));
+
+        cluster.on(
+                StoreAttempts.class,
+                (_, _) -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "why")));
+        assertThat(client.post("/v1/clicks?on_rejected=continue", body).status())
+                .isEqualTo(503);
+    }
+
+    @Test
+    void theFirstCopyWinsInARequestOfManyParts() {
+        Stream<String> ids =
+                Stream.concat(idsOn(0, "c").limit(25_000), idsOn(0, "c").limit(1));
+
+        assertThat(client.post("/v1/clicks", array(ids)).json().get("results"))
+                .isEqualTo(parse("[{\"index\":25000,\"status\":\"duplicate\"}]"));
+        assertThat(client.post("/v1/clicks", "[" + "{},".repeat(10_001) + click("x") + "]")
+                        .detail())
+                .contains("over 10000 items are invalid", "click_id is missing");
     }
 
     @Test
@@ -159,17 +209,18 @@ class GatewayTest {
         String padded = click("big") + " ".repeat((16 << 20) - click("big").length());
         byte[] bomb = gzip((padded + " ").getBytes(UTF_8));
 
-        assertThat(client.post("/v1/clicks", clicks(10_001)).status()).isEqualTo(413);
+        assertThat(client.post("/v1/clicks", clicks(100_001)).status()).isEqualTo(413);
         assertThat(client.post("/v1/clicks", padded + " ").status()).isEqualTo(413);
         assertThat(client.post("/v1/clicks", bomb, "Content-Encoding", "gzip").status())
                 .isEqualTo(413);
         assertThat(cluster.attempts).isEmpty();
 
-        assertThat(client.post("/v1/clicks", clicks(10_000))
+        assertThat(client.post("/v1/clicks", clicks(100_000))
                         .json()
                         .get("accepted")
                         .asInt())
-                .isEqualTo(10_000);
+                .isEqualTo(100_000);
+        assertThat(cluster.asked(StoreAttempts.class)).allMatch(message -> message.count() <= 10_000);
         assertThat(client.post("/v1/clicks", padded).status()).isEqualTo(200);
         assertThat(client.post("/v1/clicks", gzip(padded.getBytes(UTF_8)), "Content-Encoding", "gzip")
                         .status())
@@ -221,7 +272,7 @@ class GatewayTest {
 
     @Test
     void aQueryThatAWriteWouldIgnoreStoresNothing() {
-        assertThat(client.post("/v1/clicks?dry_run=true", click("a")).detail()).contains("'dry_run'; it takes none");
+        assertThat(client.post("/v1/clicks?dry_run=true", click("a")).detail()).contains("'dry_run'; the nearest is on_rejected (it takes on_rejected)");
         assertThat(cluster.attempts).isEmpty();
     }
 

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TokenCache implements Authenticator, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenCache.class);
-    private static final Caller ADMIN_CALLER = new Caller(Token.ADMIN, Role.OPERATOR, null);
+    private static final Caller ADMIN_CALLER = new Caller(Token.ADMIN, Role.OPERATOR, List.of());
     private static final long POLL_MS = 2_000;
     private static final long FIRST_POLL_MS = 50;
     private static final long TIMEOUT_MS = 1_500;
@@ -228,7 +228,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         TokenCopy known = copy;
         String operator = operatorsAtStart.namesBySha256().get(HexFormat.of().formatHex(hash));
         if (!known.isLoaded() && operator != null && !known.revokedNames.containsKey(ByteBuffer.wrap(hash))) {
-            return new Caller(operator, Role.OPERATOR, null);
+            return new Caller(operator, Role.OPERATOR, List.of());
         }
         boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
         return inDoubt && adminHash.equals(ByteBuffer.wrap(hash)) ? ADMIN_CALLER : lookUp(token);

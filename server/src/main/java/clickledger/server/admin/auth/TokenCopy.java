@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens of one history of the control shard, by their hashes. Only the cache's worker changes it. */
@@ -100,7 +101,12 @@ final class TokenCopy {
     private void put(Token token) {
         ByteBuffer hash = hashOf(token);
         if (token.revoked() == null) {
-            callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
+            callers.put(
+                    hash,
+                    new Caller(
+                            token.name(),
+                            token.role(),
+                            Stream.ofNullable(token.advertiserId()).toList()));
             if (token.role() == Role.OPERATOR) {
                 operators.put(token.sha256(), token.name());
             }

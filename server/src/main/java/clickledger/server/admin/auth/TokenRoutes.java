@@ -67,7 +67,7 @@ public final class TokenRoutes {
 
     record TokenCursor(String afterName) {}
 
-    record Identity(String name, Role role, @Nullable Id advertiserId) {}
+    record Identity(String name, Role role, @Nullable Id advertiserId, List<Id> advertiserIds) {}
 
     /** A request for a token, as the API description shows it. */
     record NewToken(String name, Role role, @Nullable Id advertiserId) {}
@@ -214,7 +214,8 @@ public final class TokenRoutes {
     }
 
     private static Identity identity(Caller caller) {
-        return new Identity(caller.name(), caller.role(), idOrNull(caller.advertiserId()));
+        List<Id> ids = caller.advertiserIds().stream().map(Id::new).toList();
+        return new Identity(caller.name(), caller.role(), ids.isEmpty() ? null : ids.getFirst(), ids);
     }
 
     private static @Nullable Id idOrNull(@Nullable Long id) {

@@ -51,7 +51,7 @@ class TokenRoutesTest {
         assertThat(acme.token()).matches("cl_[\\w-]{32}");
         assertThat(created.hasNonNull("revoked_at")).isFalse();
         assertThat(acme.get("/v1/whoami").json()).isEqualTo(TestClient.parse("""
-                {"name": "acme", "role": "advertiser", "advertiser_id": "17"}"""));
+                {"name": "acme", "role": "advertiser", "advertiser_ids": ["17"], "advertiser_id": "17"}"""));
         assertThat(acme.get("/v1/advertisers/16/ledger").status()).isEqualTo(403);
 
         JsonNode revoked = revoke(admin, "acme").json();
