@@ -98,7 +98,7 @@
                 <configuration>
                   <acceptPomPackaging>true</acceptPomPackaging>
                   <includedScopes>compile,runtime</includedScopes>
-                  <excludedGroups>^clickledger$</excludedGroups>
+                  <excludedGroups>clickledger</excludedGroups>
                   <outputDirectory>${project.build.directory}/licences</outputDirectory>
                   <force>true</force>
                 </configuration>

@@ -89,9 +89,7 @@ class BatchParserTest {
                 arguments(with("cost_micros", "1000000000001"), "is out of range"),
                 arguments(with("cost_micros", "18446744073709551621"), "is out of range"),
                 arguments(with("cost_micros", "0.25"), "cost_micros '0.25' has a fraction"),
-                arguments(
-                        with("cost_micros", "\"0.25\""),
-                        "must be a whole number of micros, of at most 13 digits"),
+                arguments(with("cost_micros", "\"0.25\""), "must be a whole number of micros, of at most 13 digits"),
                 arguments(with("cost_micros", "NaN"), "not valid JSON at or after 'cost_micros'"),
                 arguments(with("cost_micros", "007"), "not valid JSON at or after 'cost_micros'"),
                 arguments(with("source", "\"" + "s".repeat(129) + "\""), "source has 129 characters"),

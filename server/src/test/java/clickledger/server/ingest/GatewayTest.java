@@ -272,7 +272,8 @@ class GatewayTest {
 
     @Test
     void aQueryThatAWriteWouldIgnoreStoresNothing() {
-        assertThat(client.post("/v1/clicks?dry_run=true", click("a")).detail()).contains("'dry_run'; the nearest is on_rejected (it takes on_rejected)");
+        assertThat(client.post("/v1/clicks?dry_run=true", click("a")).detail())
+                .contains("'dry_run'; the nearest is on_rejected (it takes on_rejected)");
         assertThat(cluster.attempts).isEmpty();
     }
 
