@@ -12,8 +12,8 @@ Offloading deletes the replicas' copies of data that can't be made again. So the
 2. **Two copies first.** A file counts as offloaded only after both stores have given it back whole, with the right SHA-256. The stores must be
    different buckets, and an object written to one must not show in the other.
 3. **Then the fact is logged,** in the control shard, as a compare-and-set. It names the stores. What it covers only grows.
-4. **A replica looks for itself.** It deletes a file only if the fact covers it, its own checkpoint names it, its own two URLs are the fact's, and both
-   stores show it a receipt for that very size and checksum, and an object of that size.
+4. **A replica looks for itself.** It deletes a file only if the fact covers it, its own checkpoint names it, its own two URLs are the fact's, both
+   stores show it a receipt for that very size and checksum, one gives it the whole file, and the other shows an object of that size.
 5. **No stored file is ever deleted, and a key has one content.** The key holds the SHA-256, and an upload is finished only if its bytes had that hash.
 6. **Not knowing is safe.** A node that has not heard of the fact keeps its files, or gets them through a node that has. It never forgets what it has heard.
 7. **No byte from a bucket is used unchecked.**
@@ -40,7 +40,7 @@ These were weighed by estimate. Only the chosen ones were built.
 | One store for backups and old days? | No | It saves an upload. But a backup's prefix is pruned and belongs to one cluster, while old days must outlive both |
 | What is cached? | Pieces of 1 MiB, each with its hash, and whole files only for DuckDB | A run can have 800 MB, of which a count reads a few pages. Ranges checked by the files' own CRCs could not tell which bucket had lied |
 | Which runs go? | Those that no merge can take | With all old ones, a merge could wait for a bucket, and the fact would be a list. The price: a small cluster's ledger stays on its nodes for long |
-| How is a bucket known? | By its address and a mark | An id inside the bucket is copied with it, so half a copy would pass for whole |
+| How is a bucket known? | By its address and the id in its mark | An id alone is copied with the bucket, so half a copy would pass for whole. A mark with no id [failed](../bugs/2027-01-09-offloading-under-faults.md) |
 | How old? | 64 sealed days | With 190, no seal would ever read a bucket, but the nodes' disks would be three times as large |
 
 ## What the tests found

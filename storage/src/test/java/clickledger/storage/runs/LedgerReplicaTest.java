@@ -44,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerReplicaTest {
     private static final long NOON_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
@@ -150,15 +151,19 @@ class LedgerReplicaTest {
     }
 
     /** They may be in a bucket that is down. */
-    @Test
-    void aRecentEntryIsFoundByPeriodTimeOrPositionWithoutTheOldFiles() {
-        for (int i = 1; i <= 8; i++) {
+    @ParameterizedTest(name = "its run begins on day {0}")
+    @ValueSource(ints = {10, 90})
+    void aRecentEntryIsFoundByPeriodTimeOrPositionWithoutTheOldFiles(int firstDay) {
+        for (int i = 1; i <= 16; i++) {
             send(NOON_MS + i, CLICK);
         }
         shard.call(new SaveCheckpoint());
         shard.loop().run(0);
         shard.restart();
         assertThat(shard.files().list()).isNotEmpty().allSatisfy(shard.files()::delete);
+        send(
+                NOON_MS + firstDay * 86_400_000L,
+                new Delta(17, 4211, MINUTE + firstDay * 1440, DAY + firstDay, DeltaRows.ON_TIME, 1, 5000));
         long laterMs = NOON_MS + 100 * 86_400_000L;
         int minute = MINUTE + 100 * 1440;
         Delta today = new Delta(17, 4211, minute, DAY + 100, DeltaRows.ON_TIME, 1, 5000);
@@ -168,11 +173,11 @@ class LedgerReplicaTest {
         List<LedgerEntry> billed = shard.call(
                         new EntryReads.ReadEntries(17, null, TimeRange.ALL, DAY + 100, Page.first(10)))
                 .entries();
-        String start = shard.call(new EntryReads.FindFeedStart(laterMs + 1)).cursor();
+        String start = shard.call(new EntryReads.FindFeedStart(laterMs)).cursor();
 
         assertThat(billed).extracting(LedgerEntry::revision).containsExactly(1L, 2L);
         assertThat(shard.call(new EntryReads.ReadFeed(new Page(10, start))).entries())
-                .containsExactly(billed.getLast());
+                .isEqualTo(billed);
         assertThat(shard.call(new EntryReads.ReadEntriesAt(17, 4211, minute, 0, batches * 100 - 1, 0))
                         .entries())
                 .containsExactly(billed.getLast());

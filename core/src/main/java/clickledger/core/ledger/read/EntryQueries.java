@@ -21,6 +21,7 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -138,9 +139,12 @@ public final class EntryQueries {
     private static long firstPublish(View view, long from, LongPredicate passes) {
         long low = from;
         long high = view.lastPublish() + 1;
-        long recent = view.firstPublishSince(view.watermarkMs() - ClickRules.KEY_MEMORY_MS);
+        Iterator<Long> guesses = view.runStartsAround(view.watermarkMs() - ClickRules.KEY_MEMORY_MS)
+                .reversed()
+                .iterator();
         while (low < high) {
-            long middle = low <= recent && recent < high ? recent : (low + high) >>> 1;
+            long middle =
+                    guesses.hasNext() ? Math.clamp(guesses.next().longValue(), low, high - 1) : (low + high) >>> 1;
             if (passes.test(middle)) {
                 high = middle;
             } else {

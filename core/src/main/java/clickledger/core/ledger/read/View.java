@@ -40,14 +40,14 @@ public record View(List<SortedRun> runs, long watermarkMs) {
         return runs.stream().filter(run -> wanted.test(run.summary())).toList();
     }
 
-    /** That of the first run which begins at or after this watermark, or else the last publish. It reads no file. */
-    long firstPublishSince(long sinceMs) {
+    /** The first publishes of the last run that begins before this watermark, and of the next. It reads no file. */
+    List<Long> runStartsAround(long atMs) {
+        int earlier = runs(run -> run.firstWatermarkMs() < atMs).size();
         return runs.stream()
-                .map(SortedRun::summary)
-                .filter(run -> run.firstWatermarkMs() >= sinceMs)
-                .mapToLong(RunSummary::firstPublish)
-                .findFirst()
-                .orElse(lastPublish());
+                .skip(Math.max(0, earlier - 1))
+                .limit(2)
+                .map(run -> run.summary().firstPublish())
+                .toList();
     }
 
     public RowCursor entries(Predicate<RunSummary> wanted) {
