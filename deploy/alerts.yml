@@ -270,3 +270,47 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is more than 2 s from the others'."
           runbook: docs/runbooks.md#clockwrong
+
+      - alert: ClicksStopped
+        expr: |
+          sum by (job) (increase(clickledger_gateway_attempts_total[10m])) == 0
+            and sum by (job) (increase(clickledger_gateway_attempts_total[1d])) > 10000
+        labels: {severity: page}
+        annotations:
+          summary: "No click has arrived for ten minutes."
+          runbook: docs/runbooks.md#clicksstopped
+
+      - alert: CertificateEnding
+        expr: clickledger_certificate_end_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within two weeks."
+          runbook: docs/runbooks.md#certificateending
+
+      - alert: ClicksConflict
+        expr: max by (job) (clickledger_seal_last_conflicts) > max by (job) (clickledger_seal_last_attempts) / 10000
+        labels: {severity: ticket}
+        annotations:
+          summary: "In the last sealed period, {{ $value }} retries differed from their clicks."
+          runbook: docs/runbooks.md#clicksconflict
+
+      - alert: VerdictsUnmatched
+        expr: max by (job) (clickledger_seal_last_unmatched_verdicts) > max by (job) (clickledger_seal_last_attempts) / 10000
+        labels: {severity: ticket}
+        annotations:
+          summary: "In the last sealed period, {{ $value }} verdicts found no click or void."
+          runbook: docs/runbooks.md#verdictsunmatched
+
+      - alert: RuleFailed
+        expr: max by (job) (clickledger_rules_failed) > min by (job) (min_over_time(clickledger_rules_failed[1d]))
+        labels: {severity: ticket}
+        annotations:
+          summary: "A fraud rule has failed in the last day, and voids no more clicks."
+          runbook: docs/runbooks.md#rulefailed
+
+      - alert: RecountAdjusted
+        expr: max by (job) (clickledger_seal_last_adjustments) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The recount of the last sealed period corrected the live count."
+          runbook: docs/runbooks.md#recountadjusted

@@ -35,6 +35,12 @@ tests:
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
       - {series: 'clickledger_certificate_invalid', values: 0x30}
+      - {series: 'clickledger_certificate_end_timestamp_seconds', values: 2000000x30}
+      - {series: 'clickledger_seal_last_attempts', values: 100000x30}
+      - {series: 'clickledger_seal_last_conflicts', values: 10x30}
+      - {series: 'clickledger_seal_last_unmatched_verdicts', values: 10x30}
+      - {series: 'clickledger_seal_last_adjustments', values: 0x30}
+      - {series: 'clickledger_rules_failed', values: 1x30}
       - {series: 'clickledger_backup_complete_through_seconds', values: 0+60x30}
       - {series: 'clickledger_backup_interval_seconds', values: 90x30}
       - {series: 'clickledger_backup_failing', values: 0x30}
@@ -186,3 +192,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="WritesRefused", job="a"}', value: 1}
           - {labels: '{alertname="WritesRefused", job="b"}', value: 1}
+  - name: faults of senders, rules and bills fire their alerts
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_gateway_attempts_total{result="accepted"}', values: 0+2000x10 20000x20}
+      - {series: 'clickledger_certificate_end_timestamp_seconds', values: 1000000x30}
+      - {series: 'clickledger_seal_last_conflicts', values: 11x30}
+      - {series: 'clickledger_seal_last_attempts', values: 100000x30}
+      - {series: 'clickledger_seal_last_unmatched_verdicts', values: 11x30}
+      - {series: 'clickledger_rules_failed', values: 1x20 2x9}
+      - {series: 'clickledger_seal_last_adjustments', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ClicksStopped"}', value: 1}
+          - {labels: '{alertname="CertificateEnding"}', value: 1}
+          - {labels: '{alertname="ClicksConflict"}', value: 1}
+          - {labels: '{alertname="VerdictsUnmatched"}', value: 1}
+          - {labels: '{alertname="RuleFailed"}', value: 1}
+          - {labels: '{alertname="RecountAdjusted"}', value: 1}

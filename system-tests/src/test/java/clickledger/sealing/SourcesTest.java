@@ -129,6 +129,15 @@ class SourcesTest {
     }
 
     @Test
+    void theMetricsTellOfTheLastSeal() {
+        ManualCluster.eventually()
+                .untilAsserted(() -> assertThat(List.of(1, 2, 3))
+                        .anySatisfy(id -> assertThat(
+                                        cluster.node(id).get("/metrics").text())
+                                .contains("seal_last_attempts 4.0", "seal_last_adjustments 0.0", "rules_failed 0.0")));
+    }
+
+    @Test
     void anEmptyDayHasNoRowsAndAnOpenOneNoTable() {
         assertThat(admin.get("/v1/periods/2027-01-07/sources.csv").text())
                 .hasLineCount(1)

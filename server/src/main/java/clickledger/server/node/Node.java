@@ -158,6 +158,7 @@ public final class Node implements AutoCloseable {
                 peers::cutOffFrom,
                 directory::allows,
                 new PrometheusRegistry());
+        CertificateWatch.reportEnd(Certificates.shownToClients(config), services.metrics());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),

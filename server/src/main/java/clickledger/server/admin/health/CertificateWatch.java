@@ -4,6 +4,8 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,18 @@ public final class CertificateWatch {
         CertificateWatch watch = new CertificateWatch(chain, wallMs, loop);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(watch.problem())));
         loop.schedule(INTERVAL_MS, watch::check);
+    }
+
+    public static void reportEnd(List<X509Certificate> chain, PrometheusRegistry metrics) {
+        Gauge.builder()
+                .name("clickledger_certificate_end_timestamp_seconds")
+                .help("When the first certificate of the chain that it shows clients expires; infinite without TLS.")
+                .register(metrics)
+                .set(chain.stream()
+                        .mapToDouble(certificate ->
+                                certificate.getNotAfter().toInstant().getEpochSecond())
+                        .min()
+                        .orElse(Double.POSITIVE_INFINITY));
     }
 
     private void check() {

@@ -87,6 +87,8 @@ public final class ClusterRoutes {
             @JsonUnwrapped ShardView replicas,
             @Nullable Instant watermark) {}
 
+    record Liveness(boolean live) {}
+
     record Readiness(boolean ready) {}
 
     record ClockSetting(@Nullable String now) {}
@@ -116,6 +118,9 @@ public final class ClusterRoutes {
                 Route.get("/health/ready", "Whether this node should be sent requests")
                         .open()
                         .json(Readiness.class, _ -> CompletableFuture.completedFuture(readiness())),
+                Route.get("/health/live", "Whether this node's process answers at all")
+                        .open()
+                        .json(Liveness.class, _ -> CompletableFuture.completedFuture(new Liveness(true))),
                 Route.post("/v1/clock", "Move a manual clock forward")
                         .audited()
                         .takes(Clock.class)

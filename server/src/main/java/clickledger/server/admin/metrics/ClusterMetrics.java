@@ -13,9 +13,12 @@ import clickledger.cluster.offload.OffloadService;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.fraud.Rule;
+import clickledger.core.fraud.RuleRequests;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Reconciliation;
 import clickledger.core.time.GetClusterTime;
 import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.ShardView;
@@ -27,6 +30,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ClusterMetrics {
     private static final long TIMEOUT_MS = 1_000;
+    private static final int NEWEST_RULES = 1_000;
 
     private final NodeServices node;
     private final SealCache seals;
@@ -245,7 +250,7 @@ final class ClusterMetrics {
         return switch (id.kind()) {
             case CLICK -> askHere(id, new ReadClickStatus()).thenAccept(status -> clicks(shard, status));
             case LEDGER -> askHere(id, new CountReads.ReadStatus()).thenAccept(status -> ledger(shard, status));
-            case CONTROL -> control();
+            case CONTROL -> CompletableFuture.allOf(control(), lastSeal(), rules());
         };
     }
 
@@ -306,6 +311,38 @@ final class ClusterMetrics {
                             Labels.EMPTY,
                             seconds(Math.max(0, time.nowMs() - cutMs)));
                 });
+    }
+
+    private CompletableFuture<?> lastSeal() {
+        return seals.oldestUnsealed(TIMEOUT_MS)
+                .thenCompose(next -> next.period() == node.spec().firstPeriod()
+                        ? CompletableFuture.completedFuture(Optional.<Reconciliation>empty())
+                        : seals.of(next.period() - 1).thenApply(seal -> Optional.of(seal.recount())))
+                .thenAccept(recount -> {
+                    findings("attempts", recount.map(Reconciliation::attempts));
+                    findings("conflicts", recount.map(Reconciliation::conflicts));
+                    findings("unmatched_verdicts", recount.map(Reconciliation::unmatchedVerdicts));
+                    findings("adjustments", recount.map(Reconciliation::adjustments));
+                });
+    }
+
+    private void findings(String field, Optional<Long> count) {
+        samples.gauge(
+                "seal_last_" + field,
+                "That field of the last sealed period's recount.",
+                Labels.EMPTY,
+                count.orElse(0L));
+    }
+
+    private CompletableFuture<?> rules() {
+        return askHere(ShardId.CONTROL, new RuleRequests.ListRules(Long.MAX_VALUE, NEWEST_RULES))
+                .thenAccept(newest -> samples.gauge(
+                        "rules_failed",
+                        "Fraud rules among the newest " + NEWEST_RULES + " that have failed, and are not retracted.",
+                        Labels.EMPTY,
+                        newest.rules().stream()
+                                .filter(rule -> rule.outcome().state() == Rule.State.FAILED)
+                                .count()));
     }
 
     private <R> CompletableFuture<R> askHere(ShardId shard, Request<R> request) {

@@ -108,6 +108,7 @@ class RolesTest {
             DELETE /v1/tokens/{name}: operator
             POST /v1/restored-tokens/accept: operator
             GET /health/ready: anyone
+            GET /health/live: anyone
             GET /metrics: anyone
             GET /openapi.json: anyone
             """;
