@@ -71,6 +71,11 @@ public final class DivergenceDetector {
         ofAll.begin(FIRST_PAUSE_MS);
     }
 
+    /** After the run's end. It lets go of those who waited, and so of the replica's state. */
+    public void end() {
+        waiters.clear();
+    }
+
     /** A checkpoint waits, so it asks now. */
     public void hurry() {
         ofAll.begin(CHECKPOINT_PAUSE_MS);

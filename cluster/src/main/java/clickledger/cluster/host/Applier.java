@@ -67,6 +67,14 @@ final class Applier {
         wake();
     }
 
+    /** Lets go of the replica, and of all that waits for it. Call it once the loop has stopped for good. */
+    void end() {
+        replica = null;
+        barriers = null;
+        proposals.clear();
+        unapplied.clear();
+    }
+
     /** For any thread. */
     long appliedIndex() {
         return appliedIndex;

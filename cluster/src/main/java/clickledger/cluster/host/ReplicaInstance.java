@@ -251,6 +251,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     /** On the node's loop, after its end. Completes there once nothing of it touches the folder any more. */
     CompletableFuture<?> close() {
         member.detach(onlyStores);
+        detector.end();
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));
@@ -303,8 +304,11 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         }
     }
 
+    /** Timers hold this run for up to a minute more, while the next one already has the replica's share of the heap. */
     private void closeReplica() {
         Replica opened = replica;
+        replica = null;
+        applier.end();
         if (opened != null) {
             opened.close();
         }

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import java.lang.ref.WeakReference;
 import static clickledger.cluster.host.TestCluster.PATIENT_MS;
 import static clickledger.cluster.host.TestCluster.SHARD;
 import static clickledger.cluster.host.TestCluster.await;
@@ -133,6 +134,24 @@ class ReplicationTest {
             assertThatThrownBy(cluster.leader().host.handle(SHARD, new NumberList.Crash())::join)
                     .hasCauseInstanceOf(Refusal.class);
             cluster.assertNothingLost();
+        }
+    }
+
+    /** By the crash, the scrubber has set a timer of a minute. */
+    @Test
+    void aReplicaThatHasEndedLeavesTheHeapBeforeItsTimersAreDue() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
+            cluster.add(15, 0);
+            await().during(Duration.ofSeconds(1)).until(cluster.node(1)::leads);
+            WeakReference<NumberList> ended = cluster.node(1).newestList;
+
+            assertThatThrownBy(cluster.leader().host.handle(SHARD, new NumberList.Crash())::join)
+                    .hasCauseInstanceOf(Refusal.class);
+
+            await().atMost(Duration.ofSeconds(30)).pollInterval(Duration.ofMillis(500)).until(() -> {
+                System.gc();
+                return ended.refersTo(null);
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -242,6 +243,7 @@ final class TestCluster implements AutoCloseable {
 
     final class Node {
         final int id;
+        volatile WeakReference<NumberList> newestList;
         final Path home;
         final Map<String, String> settings = new HashMap<>(Map.of("data.dir", "../data", "disk.reserve", "1m"));
         private final int port;
@@ -299,7 +301,13 @@ final class TestCluster implements AutoCloseable {
                         router,
                         null,
                         CompletableFuture.completedFuture(List.of()),
-                        _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
+                        _ -> (context, checkpoint) -> {
+NumberList list = new NumberList(context, checkpoint, false, fileSuffix);
+if (context.shard().equals(SHARD)) {
+newestList = new WeakReference<>(list);
+}
+return list;
+});
                 router.attach(host);
                 foundOnceAllRun();
             } catch (IOException e) {
