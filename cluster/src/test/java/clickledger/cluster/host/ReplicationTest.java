@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import java.lang.ref.WeakReference;
 import static clickledger.cluster.host.TestCluster.PATIENT_MS;
 import static clickledger.cluster.host.TestCluster.SHARD;
 import static clickledger.cluster.host.TestCluster.await;
@@ -12,6 +11,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.host.TestCluster.Node;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -148,10 +148,12 @@ class ReplicationTest {
             assertThatThrownBy(cluster.leader().host.handle(SHARD, new NumberList.Crash())::join)
                     .hasCauseInstanceOf(Refusal.class);
 
-            await().atMost(Duration.ofSeconds(30)).pollInterval(Duration.ofMillis(500)).until(() -> {
-                System.gc();
-                return ended.refersTo(null);
-            });
+            await().atMost(Duration.ofSeconds(30))
+                    .pollInterval(Duration.ofMillis(500))
+                    .until(() -> {
+                        System.gc();
+                        return ended.refersTo(null);
+                    });
         }
     }
 

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -30,6 +29,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.FileVisitResult;
@@ -302,12 +302,12 @@ final class TestCluster implements AutoCloseable {
                         null,
                         CompletableFuture.completedFuture(List.of()),
                         _ -> (context, checkpoint) -> {
-NumberList list = new NumberList(context, checkpoint, false, fileSuffix);
-if (context.shard().equals(SHARD)) {
-newestList = new WeakReference<>(list);
-}
-return list;
-});
+                            NumberList list = new NumberList(context, checkpoint, false, fileSuffix);
+                            if (context.shard().equals(SHARD)) {
+                                newestList = new WeakReference<>(list);
+                            }
+                            return list;
+                        });
                 router.attach(host);
                 foundOnceAllRun();
             } catch (IOException e) {
