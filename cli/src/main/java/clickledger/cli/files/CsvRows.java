@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class CsvRows implements RowSource {
             List.of("advertiser_id", "ad_id", "event_time", "cost_micros", "amount_micros");
 
     /** How an export tells a spreadsheet to leave a value as text. */
-    private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
+    private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"\\z");
 
     private final CsvSplitter lines;
     private final WantedFields fields;
@@ -156,9 +155,10 @@ final class CsvRows implements RowSource {
 
     private void take(Line line, Listener listener) throws IOException {
         refuseRivalHeader(line);
-        if (isHeader(line)) {
+        boolean mentionsId = LaterHeaders.mentionsId(line, header);
+        if (mentionsId && isHeader(line)) {
             takeHeader(line);
-        } else if (mayHideAHeader(line)) {
+        } else if (mentionsId && mayHideAHeader(line)) {
             throw new IOException("line " + line.number() + " may be a header with other columns, or a row that has run"
                     + " into one, so nothing from there on was read; give the lines from that header on a file of their"
                     + " own, or if it is a row, mend it, and put an apostrophe (') before a value that says "
@@ -293,12 +293,12 @@ final class CsvRows implements RowSource {
         if (CsvGuard.isGuarded(isId, written)) {
             return new Cell(written.substring(1), Cell.Form.EXACT);
         }
-        Matcher formula = TEXT_FORMULA.matcher(written);
-        String value = formula.matches() ? formula.group(1) : written;
+        String value = written.startsWith("=") ? TEXT_FORMULA.matcher(written).replaceFirst("$1") : written;
+        String text = CsvGuard.withoutOuterSpace(value);
         // Plain space that the splitter left was within quotes, and may be part of an id.
-        String text = isId && value.chars().allMatch(c -> c >= ' ' && c <= '~')
-                ? value
-                : CsvGuard.OUTER_SPACE.matcher(value).replaceAll("");
+        if (isId && !text.equals(value) && value.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+            text = value;
+        }
         boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));
         return absent ? null : new Cell(text, Cell.Form.PLAIN);
     }

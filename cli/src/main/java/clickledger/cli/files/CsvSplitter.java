@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.CsvGuard;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -75,7 +76,12 @@ final class CsvSplitter {
     }
 
     static boolean isBlank(String value) {
-        return value.chars().allMatch(c -> Character.isWhitespace(c) || Character.isSpaceChar(c));
+        for (int i = 0; i < value.length(); i++) {
+            if (!Character.isWhitespace(value.charAt(i)) && !Character.isSpaceChar(value.charAt(i))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean hasNext() throws IOException {
@@ -114,12 +120,16 @@ final class CsvSplitter {
         }
         Line line = new Line(number, text.substring(start, position), values, quoted, problem);
         afterCarriageReturn = read() == '\r';
-        number += text.substring(start, position).lines().count();
+        number += CsvGuard.hasLineBreak(line.text()) ? text.substring(start, position).lines().count() : 1;
         return line;
     }
 
     private String bareValue() throws IOException {
-        StringBuilder value = new StringBuilder();
+        String plain = plainTextBefore(separator);
+        if (endsValue(peek())) {
+            return plain.trim();
+        }
+        StringBuilder value = new StringBuilder(plain);
         while (!endsValue(peek())) {
             append(value, read(), dialect == Dialect.ESCAPED);
         }
@@ -127,7 +137,7 @@ final class CsvSplitter {
     }
 
     private String quotedValue(boolean mayHaveLines) throws IOException {
-        StringBuilder value = new StringBuilder();
+        StringBuilder value = new StringBuilder(plainTextBefore('"'));
         for (int next = read(); next != '"' || take('"'); next = read()) {
             if (next == END || (endsLine(next) && !mayHaveLines) || position - start >= MAX_LINE_CHARS) {
                 throw new BadRow(BROKEN_QUOTE);
@@ -139,6 +149,20 @@ final class CsvSplitter {
             throw new BadRow(BROKEN_QUOTE);
         }
         return value.toString();
+    }
+
+    /** Takes in one piece what has arrived before that character, a backslash or the line's end. That is most values whole. */
+    private String plainTextBefore(char stop) {
+        int from = position;
+        int to = from;
+        for (; to < text.length(); to++) {
+            char next = text.charAt(to);
+            if (next == stop || next == '\\' || endsLine(next)) {
+                break;
+            }
+        }
+        position = to;
+        return text.substring(from, to);
     }
 
     /** {@code \N} stays as it is, since it is a mark for no value in every dialect. */

@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import java.util.Locale;
 import clickledger.server.http.ColumnNames;
 import java.util.regex.Pattern;
 
@@ -8,15 +9,21 @@ import java.util.regex.Pattern;
  *
  * @param nameEndsAValue may start anywhere, since a file with no last line end runs into the next one's header
  */
-record IdColumn(String field, String key, Pattern mention, Pattern plainName, Pattern nameEndsAValue) {
+record IdColumn(String field, String key, String firstWord, Pattern mention, Pattern plainName, Pattern nameEndsAValue) {
     static IdColumn of(String field) {
         String plain = "(?i)" + field.replace("_", "[ _.-]?");
         return new IdColumn(
                 field,
                 ColumnNames.key(field),
+                field.substring(0, field.indexOf('_')),
                 Pattern.compile("(?i)" + field.replace("_", "[\\W_]*")),
                 Pattern.compile(plain),
                 Pattern.compile(plain + "[ \"]*(?:[,;\t|\r\n]|\\z)"));
+    }
+
+    /** Asked of every line, so a plain search comes before the pattern. */
+    boolean isMentionedIn(String text) {
+        return text.toLowerCase(Locale.ROOT).contains(firstWord) && mention.matcher(text).find();
     }
 
     boolean isNamed(String name) {

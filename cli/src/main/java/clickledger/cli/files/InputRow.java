@@ -74,6 +74,10 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
     }
 
     private long sizeOf(String field, String text, String unsigned) {
+        long plain = Values.digits(unsigned.toCharArray(), 0, unsigned.length());
+        if (plain >= 0) {
+            return plain;
+        }
         Matcher grouped = GROUPED.matcher(unsigned);
         if (ONE_MARK.matcher(unsigned).matches() && !(commaGroupsDigits && text.contains(",") && grouped.matches())) {
             throw new BadRow(field + " " + Values.quote(text) + " may have decimals or thousands; write only digits");

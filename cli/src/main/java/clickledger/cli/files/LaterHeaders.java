@@ -32,7 +32,7 @@ final class LaterHeaders {
     }
 
     static boolean mentionsId(Line line, CsvHeader above) {
-        return above.id().mention().matcher(line.text()).find();
+        return above.id().isMentionedIn(line.text());
     }
 
     /** For a line with no number or time in a column that is read. */

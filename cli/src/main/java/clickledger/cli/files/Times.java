@@ -1,5 +1,6 @@
 package clickledger.cli.files;
 
+import java.util.Arrays;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.time.DateTimeException;
@@ -36,6 +37,11 @@ final class Times {
     private static final DateTimeFormatter DAY = DateTimeFormatter.ofPattern(
                     "[uuuu-M-d][uuuu/M/d][['T'][ ]0[0]:00[:00[.000]]['Z']]", Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
+
+    /** What programs write of {@link #YEAR_FIRST}, whose formatter takes longer than all the rest of a row. */
+    private static final Pattern USUAL = Pattern.compile(
+            "(\\d{4})-(\\d\\d)-(\\d\\d)[T ](\\d\\d):(\\d\\d):(\\d\\d)(?:\\.(\\d+))?(Z|[+-]\\d\\d(?::\\d\\d)?)?");
+
     private static final Pattern EPOCH = Pattern.compile("(\\d+)([.,]\\d+)?");
     private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+?\\d+");
     private static final Pattern UTC = Pattern.compile(" ?(UTC|GMT)$");
@@ -57,6 +63,10 @@ final class Times {
 
     Instant parse(String field, String text) {
         try {
+            Matcher usual = USUAL.matcher(text);
+            if (format == YEAR_FIRST && usual.matches()) {
+                return usualInstant(field, text, usual);
+            }
             Matcher epoch = EPOCH.matcher(text);
             if (format == YEAR_FIRST && epoch.matches()) {
                 return Instant.ofEpochMilli(Values.timeMs(field, epoch.group(1)));
@@ -91,6 +101,16 @@ final class Times {
         }
     }
 
+    private Instant usualInstant(String field, String text, Matcher usual) {
+        int[] parts = new int[6];
+        Arrays.setAll(parts, i -> Integer.parseInt(text, usual.start(i + 1), usual.end(i + 1), 10));
+        String fraction = usual.group(7);
+        int millis = fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10);
+        LocalDateTime local = LocalDateTime.of(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5], millis * 1_000_000);
+        String offset = usual.group(8);
+        return offset == null ? inZone(field, text, local, zone) : local.toInstant(ZoneOffset.of(offset));
+    }
+
     private Instant instant(String field, String text, TemporalAccessor parsed) {
         LocalDateTime local = LocalDateTime.from(parsed);
         ZoneOffset offset = parsed.query(TemporalQueries.offset());
@@ -106,6 +126,10 @@ final class Times {
                 return byZoneName(field, text, local);
             }
         }
+        return inZone(field, text, local, in);
+    }
+
+    private static Instant inZone(String field, String text, LocalDateTime local, @Nullable ZoneId in) {
         if (in == null) {
             throw new BadRow(field + " " + Values.quote(text) + " has no offset; name its time zone with --zone");
         }

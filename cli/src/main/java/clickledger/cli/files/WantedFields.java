@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that are read from a file. {@code Click ID}, {@code clickId} and {@code click_id} all name one. */
 final class WantedFields {
+    private static final int MAX_REMEMBERED_NAMES = 1000;
+
     final IdColumn id;
 
     final List<String> required;
     private final Map<String, String> byKey = new HashMap<>();
+
+    /** Every row of JSON has its names again. */
+    private final Map<String, String> keysByName = new HashMap<>();
 
     /** The first that is required is the id. */
     WantedFields(List<String> required, List<String> optional) {
@@ -24,6 +29,9 @@ final class WantedFields {
     /** The field that a column or property of this name holds. */
     @Nullable
     String named(String name) {
-        return byKey.get(ColumnNames.key(name));
+        if (keysByName.size() == MAX_REMEMBERED_NAMES) {
+            keysByName.clear();
+        }
+        return byKey.get(keysByName.computeIfAbsent(name, ColumnNames::key));
     }
 }

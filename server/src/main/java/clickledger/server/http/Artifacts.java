@@ -42,14 +42,11 @@ public final class Artifacts {
                     "[bu=]?(['\"]).*\\1|'\\d+|[\\w.]*[(\\[{]b?['\"].*|(Some|Optional|ObjectId|UUID)[(\\[].*[)\\]]",
                     "is wrapped in a program's notation; write only the id"));
 
-    /** Most ids match this, and need no closer look. No artifact does. */
-    private static final Pattern ORDINARY = Pattern.compile("(?!__)[\\w-]*\\d[\\w-]*");
-
     private Artifacts() {}
 
     /** Why this text is probably not the id that was meant, or null. */
     public static @Nullable String inId(String text) {
-        if (ORDINARY.matcher(text).matches()) {
+        if (isOrdinary(text)) {
             return null;
         }
         return KINDS.stream()
@@ -57,6 +54,18 @@ public final class Artifacts {
                 .map(Kind::diagnosis)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Most ids have a digit, and otherwise only letters, hyphens and underscores. Of the artifacts, only macros that start with two underscores do. */
+    private static boolean isOrdinary(String text) {
+        boolean hasDigit = false;
+        boolean hasOther = false;
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            hasDigit |= Character.isDigit(next);
+            hasOther |= next > 'z' || !(Character.isLetterOrDigit(next) || next == '-' || next == '_');
+        }
+        return hasDigit && !hasOther && !text.startsWith("__");
     }
 
     /** Whether a CSV value is how some program writes a null. Words such as {@code unknown} may be a real source. */

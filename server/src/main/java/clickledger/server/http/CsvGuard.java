@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * text has one spelling and each spelling one text.
  */
 public final class CsvGuard {
-    public static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+\\z");
+    private static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+\\z");
 
     private CsvGuard() {}
 
@@ -25,6 +25,16 @@ public final class CsvGuard {
         return text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
     }
 
+    public static String withoutOuterSpace(String text) {
+        return text.isEmpty() || (isVisibleAscii(text.charAt(0)) && isVisibleAscii(text.charAt(text.length() - 1)))
+                ? text
+                : OUTER_SPACE.matcher(text).replaceAll("");
+    }
+
+    private static boolean isVisibleAscii(char character) {
+        return character > ' ' && character <= '~';
+    }
+
     /** Text that itself looks guarded needs a guard too. */
     private static boolean needsGuard(boolean clickId, String text) {
         int start = 0;
@@ -38,7 +48,7 @@ public final class CsvGuard {
 
     private static boolean isMisread(boolean clickId, String text) {
         return Csv.isFormula(text)
-                || OUTER_SPACE.matcher(text).find()
+                || !withoutOuterSpace(text).equals(text)
                 || hasLineBreak(text)
                 || ColumnNames.namesClickId(text)
                 || (clickId ? Artifacts.inId(text) != null : text.isEmpty() || Artifacts.isNull(text));

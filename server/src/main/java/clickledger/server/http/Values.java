@@ -175,7 +175,8 @@ public final class Values {
         return time.hasOffset() ? "has no seconds" : "has no offset (Z or +09:00), so its time zone is unknown";
     }
 
-    private static long digits(char[] text, int offset, int length) {
+    /** Negative unless the text is all digits, and fits in a long. */
+    public static long digits(char[] text, int offset, int length) {
         long value = length == 0 ? NOT_DIGITS : 0;
         for (int i = offset; i < offset + length; i++) {
             int digit = text[i] - '0';
