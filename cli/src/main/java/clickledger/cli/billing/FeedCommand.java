@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,15 +69,31 @@ public final class FeedCommand implements Callable<Integer> {
                 .text());
     }
 
+    /** Returns the page that was fetched. Fetching one takes about as long as storing one. */
+    private static JsonNode appendWhileFetching(FeedFile file, JsonNode page, Callable<JsonNode> fetch)
+            throws IOException, InterruptedException {
+        FutureTask<JsonNode> next = new FutureTask<>(fetch);
+        Thread.ofVirtual().name("feed-fetch").start(next);
+        try {
+            file.append(page);
+            return next.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
+        } finally {
+            next.cancel(true);
+        }
+    }
+
     private void catchUp(ClickLedgerClient client, FeedFile file, Outages outages)
             throws IOException, InterruptedException {
-        long entries = 0;
-        JsonNode page;
-        do {
-            page = outages.outlast(() -> pageAfter(client, file.cursor()));
-            file.append(page);
+        JsonNode page = outages.outlast(() -> pageAfter(client, file.cursor()));
+        long entries = page.get("entries").size();
+        while (!page.get("caught_up").booleanValue()) {
+            String cursor = page.get("next_cursor").stringValue();
+            page = appendWhileFetching(file, page, () -> outages.outlast(() -> pageAfter(client, cursor)));
             entries += page.get("entries").size();
-        } while (!page.get("caught_up").booleanValue());
+        }
+        file.append(page);
         if (entries > 0 || !follow) {
             output.report(
                     new CaughtUp(entries, page.get("watermark").stringValue()),

@@ -163,7 +163,7 @@ final class FeedFile implements AutoCloseable {
         StringBuilder lines = new StringBuilder();
         page.get("entries").forEach(entry -> lines.append(entry).append('\n'));
         if (!lines.isEmpty()) {
-            write(UTF_8.encode(lines.toString()));
+            write(ByteBuffer.wrap(lines.toString().getBytes(UTF_8)));
         }
         moveMark(page.get("next_cursor").stringValue());
     }

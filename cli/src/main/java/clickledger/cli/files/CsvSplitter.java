@@ -120,7 +120,9 @@ final class CsvSplitter {
         }
         Line line = new Line(number, text.substring(start, position), values, quoted, problem);
         afterCarriageReturn = read() == '\r';
-        number += CsvGuard.hasLineBreak(line.text()) ? text.substring(start, position).lines().count() : 1;
+        number += CsvGuard.hasLineBreak(line.text())
+                ? text.substring(start, position).lines().count()
+                : 1;
         return line;
     }
 

@@ -1,7 +1,7 @@
 package clickledger.cli.files;
 
-import java.util.Locale;
 import clickledger.server.http.ColumnNames;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
  *
  * @param nameEndsAValue may start anywhere, since a file with no last line end runs into the next one's header
  */
-record IdColumn(String field, String key, String firstWord, Pattern mention, Pattern plainName, Pattern nameEndsAValue) {
+record IdColumn(
+        String field, String key, String firstWord, Pattern mention, Pattern plainName, Pattern nameEndsAValue) {
     static IdColumn of(String field) {
         String plain = "(?i)" + field.replace("_", "[ _.-]?");
         return new IdColumn(
@@ -23,7 +24,8 @@ record IdColumn(String field, String key, String firstWord, Pattern mention, Pat
 
     /** Asked of every line, so a plain search comes before the pattern. */
     boolean isMentionedIn(String text) {
-        return text.toLowerCase(Locale.ROOT).contains(firstWord) && mention.matcher(text).find();
+        return text.toLowerCase(Locale.ROOT).contains(firstWord)
+                && mention.matcher(text).find();
     }
 
     boolean isNamed(String name) {

@@ -1,6 +1,5 @@
 package clickledger.cli.files;
 
-import java.util.Arrays;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.time.DateTimeException;
@@ -17,6 +16,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -106,7 +106,8 @@ final class Times {
         Arrays.setAll(parts, i -> Integer.parseInt(text, usual.start(i + 1), usual.end(i + 1), 10));
         String fraction = usual.group(7);
         int millis = fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10);
-        LocalDateTime local = LocalDateTime.of(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5], millis * 1_000_000);
+        LocalDateTime local =
+                LocalDateTime.of(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5], millis * 1_000_000);
         String offset = usual.group(8);
         return offset == null ? inZone(field, text, local, zone) : local.toInstant(ZoneOffset.of(offset));
     }

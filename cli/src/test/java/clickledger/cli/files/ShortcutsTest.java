@@ -24,13 +24,22 @@ class ShortcutsTest {
     void aUsualTimeMeansWhatItDoesWithSlashes() {
         for (Times times : List.of(new Times(null, null), new Times(null, ZoneId.of("Europe/Berlin")))) {
             for (int i = 0; i < 20_000; i++) {
-                String day = any("2027-01-05", "2027-03-28", "2027-10-31", "2027-02-29", "2028-02-29", "1969-12-31", "2027-13-01");
+                String day = any(
+                        "2027-01-05",
+                        "2027-03-28",
+                        "2027-10-31",
+                        "2027-02-29",
+                        "2028-02-29",
+                        "1969-12-31",
+                        "2027-13-01");
                 String time = any("T", " ")
                         + any("00:00:00", "02:30:07", "23:59:59", "23:59:60", "24:00:00", "12:60:00")
                         + any("", ".5", ".05", ".999", ".0009", ".123456789", ".9999999999")
                         + any("", "Z", "+00", "-00:00", "-03", "+05:30", "-00:30", "+18:00", "+18:01", "+24", "+01:60");
 
-                assertThat(meaning(times, day + time)).as(day + time).isEqualTo(meaning(times, day.replace('-', '/') + time));
+                assertThat(meaning(times, day + time))
+                        .as(day + time)
+                        .isEqualTo(meaning(times, day.replace('-', '/') + time));
             }
         }
     }
@@ -85,7 +94,8 @@ class ShortcutsTest {
     }
 
     private static long number(String text) {
-        return new InputRow(Map.of("ad_id", new Cell(text, Cell.Form.PLAIN)), new Times(null, null), true).wholeNumber("ad_id");
+        return new InputRow(Map.of("ad_id", new Cell(text, Cell.Form.PLAIN)), new Times(null, null), true)
+                .wholeNumber("ad_id");
     }
 
     private static List<Line> lines(Reader text, Dialect dialect) throws IOException {
