@@ -16,6 +16,7 @@ import clickledger.cli.billing.InvoiceCommand;
 import clickledger.cli.billing.SourcesCommand;
 import clickledger.cli.billing.SpendCommand;
 import clickledger.cli.credits.CreditsCommand;
+import clickledger.cli.files.BackfillCommand;
 import clickledger.cli.files.ImportCommand;
 import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.ScopeType;
             SpendCommand.class,
             ClicksCommand.class,
             ImportCommand.class,
+            BackfillCommand.class,
             VoidCommand.class,
             CreditsCommand.class,
             RulesCommand.class,

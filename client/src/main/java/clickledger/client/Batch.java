@@ -30,6 +30,10 @@ public final class Batch {
 
     final Kind kind;
     final byte[] body;
+
+    /** That of its kind, unless it is {@link #sentTo} another. */
+    final String path;
+
     private final int[] lineEnds;
 
     /** Whether {@link OpenBatches} made it. */
@@ -38,7 +42,8 @@ public final class Batch {
     /** Of all its items, when they were sorted; or {@link Routes#NO_NODE}. */
     final int leader;
 
-    private Batch(Kind kind, byte[] body, int[] lineEnds, boolean isSorted, int leader) {
+    private Batch(Kind kind, String path, byte[] body, int[] lineEnds, boolean isSorted, int leader) {
+        this.path = path;
         this.isSorted = isSorted;
         this.leader = leader;
         this.kind = kind;
@@ -48,6 +53,10 @@ public final class Batch {
 
     public int size() {
         return lineEnds.length;
+    }
+
+    Batch sentTo(String otherPath) {
+        return new Batch(kind, otherPath, body, lineEnds, isSorted, leader);
     }
 
     /** The request's body. */
@@ -168,7 +177,8 @@ public final class Batch {
         }
 
         private Batch build(boolean isSorted, int leader) {
-            Batch batch = new Batch(kind, Arrays.copyOf(body, bytes), Arrays.copyOf(lineEnds, items), isSorted, leader);
+            Batch batch = new Batch(
+                    kind, kind.path, Arrays.copyOf(body, bytes), Arrays.copyOf(lineEnds, items), isSorted, leader);
             bytes = 0;
             items = 0;
             return batch;

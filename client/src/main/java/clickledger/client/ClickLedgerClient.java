@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +47,11 @@ public final class ClickLedgerClient implements AutoCloseable {
     private final Batcher credits;
     private final Batcher previews;
 
+    /** By path and query. */
+    private final Map<String, Batcher> backfills = new ConcurrentHashMap<>();
+
+    private final Function<String, Batcher> newBackfill;
+
     ClickLedgerClient(ClientOptions options) {
         nodes = new Nodes(
                 options.urls,
@@ -65,6 +72,8 @@ public final class ClickLedgerClient implements AutoCloseable {
         verdicts = new Batcher(nodes, buffer, Batch.Kind.VERDICTS, options, this::deliver);
         credits = new Batcher(nodes, buffer, Batch.Kind.CREDITS, options, this::deliver);
         previews = new Batcher(nodes, buffer, Batch.Kind.CREDIT_PREVIEWS, options, this::deliver);
+        newBackfill =
+                path -> new Batcher(nodes, buffer, Batch.Kind.CLICKS, options, batch -> deliver(batch.sentTo(path)));
     }
 
     /** Starts to describe a client of the cluster with these nodes. */
@@ -79,6 +88,35 @@ public final class ClickLedgerClient implements AutoCloseable {
     /** Queues a click for the next batch, behind any with its id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Click click) {
         return clicks.add(click.clickId(), ItemJson.of(click));
+    }
+
+    /** Queues a click of up to 14 days ago, as a row of the backfill with this name. Blocks while the buffer is full. */
+    public CompletableFuture<Outcome> backfill(String name, Click click) {
+        return queue("/v1/backfill", name, click);
+    }
+
+    /** The outcome that {@link #backfill(String, Click)} would have now. Nothing is stored. */
+    public CompletableFuture<Outcome> previewBackfill(String name, Click click) {
+        return queue("/v1/backfill/preview", name, click);
+    }
+
+    /** The whole answer to the preview of one request, which also names the rules that would void its new clicks. */
+    public JsonNode previewBackfill(String name, List<Click> rows) {
+        List<JsonNode> items = rows.stream()
+                .map(click -> ClientJson.MAPPER.readTree(ItemJson.of(click)))
+                .toList();
+        Response response = join(call("POST", named("/v1/backfill/preview", name), items, true));
+        // Rejected rows are part of a preview.
+        JsonNode answer = ClientJson.readOrMissing(response.body());
+        return response.status() == 422 && answer.has("rules") ? answer : parse(response);
+    }
+
+    private static String named(String path, String name) {
+        return path + "?name=" + URLEncoder.encode(name, UTF_8);
+    }
+
+    private CompletableFuture<Outcome> queue(String path, String name, Click click) {
+        return backfills.computeIfAbsent(named(path, name), newBackfill).add(click.clickId(), ItemJson.of(click));
     }
 
     /** Queues a verdict for the next batch, behind any with its click id. Blocks while the buffer is full. */
@@ -157,6 +195,7 @@ public final class ClickLedgerClient implements AutoCloseable {
         verdicts.sendAll();
         credits.sendAll();
         previews.sendAll();
+        backfills.values().forEach(Batcher::sendAll);
         buffer.awaitGeneration(generation);
     }
 

@@ -80,7 +80,7 @@ final class Delivery extends Retried<BatchResult> {
         this.batch = batch;
         this.onTry = onTry;
         Cargo clicks = hedging ? Cargo.HEDGED_CLICKS : Cargo.CLICKS;
-        cargo = batch.kind == Batch.Kind.CLICKS ? clicks : Cargo.VERDICTS;
+        cargo = batch.path.equals(Batch.Kind.CLICKS.path) ? clicks : Cargo.VERDICTS;
         way = Way.to(batch.leader);
         this.outcomes = new Outcome[batch.size()];
         this.unconfirmed = new int[batch.size()];
@@ -92,8 +92,8 @@ final class Delivery extends Retried<BatchResult> {
         requests++;
         sentNs = System.nanoTime();
         sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : nextPart();
-        ApiRequest request = new ApiRequest(
-                "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
+        ApiRequest request =
+                new ApiRequest("POST", batch.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
         race = nodes.sendBatch(request, way, cargo, patience);
         return race.answer();
     }

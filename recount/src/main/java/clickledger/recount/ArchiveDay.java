@@ -26,7 +26,7 @@ record ArchiveDay(Kind kind, long number, List<SegmentFiles> segments) {
     /** SQL that tells whether a row of the segments belongs to the day. An invalid attempt never matters to another row. */
     String test() {
         return "stamp_ms // day_ms() = " + number
-                + (kind == Kind.ATTEMPTS ? " AND is_valid(stamp_ms, event_time_ms)" : "");
+                + (kind == Kind.ATTEMPTS ? " AND is_valid(stamp_ms, event_time_ms, backfill)" : "");
     }
 
     long firstSlot(SegmentFiles segment) {

@@ -44,7 +44,8 @@ public final class CarriedRows {
         }
         database.set("parts", Database.parquet(files));
         database.set("file", Database.literal(path));
-        database.set("columns", withSources || kind == Kind.VERDICTS ? "*" : "* EXCLUDE (source)");
+        boolean withBackfill = kind == Kind.ATTEMPTS && database.number("SELECT count(backfill) FROM ${parts}") > 0;
+        database.set("columns", kind.carriedColumns(withSources, withBackfill));
         database.execute(
                 "COPY (SELECT DISTINCT ${columns} FROM ${parts} ORDER BY position) TO ${file} (FORMAT parquet, COMPRESSION zstd)");
         long rows = database.number("SELECT count(*) FROM " + Database.parquet(List.of(path)));

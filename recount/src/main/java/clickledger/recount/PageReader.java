@@ -72,6 +72,15 @@ public final class PageReader implements AutoCloseable {
         }
     }
 
+    boolean hasColumn(String column) {
+        try {
+            footer = footer == null ? readFooter() : footer;
+            return columns.containsKey(column);
+        } catch (IOException | RuntimeException e) {
+            throw broken(e);
+        }
+    }
+
     /** A {@code Long} or a {@code String}. A column that the file lacks is null throughout. */
     @Nullable
     Object value(String column, long row) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.SegmentFiles.Kind;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
@@ -416,7 +417,8 @@ public final class PeriodRecount implements AutoCloseable {
             if (row.getBoolean(2)) {
                 priorPeriods = priorPeriods.plus(totals);
             }
-            counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
+            counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0, row.getLong("too_old"), (BigInteger)
+                    row.getObject("too_old_sum")));
         });
         watcher.accept(database);
     }

@@ -39,9 +39,12 @@ final class ProvenArchive {
         }
     }
 
+    private record Located(String name, Path path) {}
+
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
     private final Set<String> checked = new HashSet<>();
+    private final Map<String, Boolean> hasBackfill = new HashMap<>();
     private ShardShare shard;
     private final SortedMap<Long, Long> provenDigests = new TreeMap<>();
     private LongFunction<List<SegmentFiles>> manifest = _ -> List.of();
@@ -79,8 +82,35 @@ final class ProvenArchive {
 
     /** The same for files that are not to be among those that were read, since what matters of them is carried. */
     String unlistedTable(Kind kind, Collection<SegmentFiles> of) {
-        List<Path> paths = files(kind, of).map(this::checked).toList();
-        return paths.isEmpty() ? kind.noRows() : Database.parquet(paths, kind == Kind.VERDICTS);
+        List<Located> located = locate(kind, of);
+        String stored = storedTable(kind, located);
+        return kind == Kind.VERDICTS || located.isEmpty() || haveBackfill(located)
+                ? stored
+                : "(SELECT *, NULL::VARCHAR AS backfill, file_index, file_row_number FROM " + stored + ")";
+    }
+
+    private List<Located> locate(Kind kind, Collection<SegmentFiles> of) {
+        return files(kind, of)
+                .map(file -> new Located(file.name(), checked(file)))
+                .toList();
+    }
+
+    /** With just the columns that the files have. */
+    private String storedTable(Kind kind, List<Located> located) {
+        List<Path> paths = located.stream().map(Located::path).toList();
+        return paths.isEmpty()
+                ? kind.noRows()
+                : Database.parquet(paths, kind == Kind.VERDICTS || haveBackfill(located));
+    }
+
+    /** Few files have that column, and DuckDB must open all of a table's files at once if they differ. */
+    private boolean haveBackfill(List<Located> attempts) {
+        return attempts.stream()
+                .anyMatch(file -> hasBackfill.computeIfAbsent(file.name(), _ -> {
+                    try (PageReader footer = new PageReader(file.name(), file.path())) {
+                        return footer.hasColumn("backfill");
+                    }
+                }));
     }
 
     String carriedTable(SegmentFiles.File file) {
@@ -138,16 +168,21 @@ final class ProvenArchive {
             List<SegmentFiles> having =
                     of.stream().filter(segment -> segment.file(kind) != null).toList();
             if (!having.isEmpty()) {
-                FileContents.read(database, kind, table(kind, having), shard).forEach((index, found) -> {
-                    SegmentFiles segment = having.get(index);
-                    requireSound(Objects.requireNonNull(segment.file(kind)), found);
-                    provenDigests.merge(segment.firstPosition(), found.digest(), Long::sum);
-                    held.merge(
-                            segment.number(),
-                            new Contents(
-                                    found.rows(), found.positionsHash(), found.firstStampMs(), found.lastStampMs()),
-                            Contents::plus);
-                });
+                files(kind, having).forEach(file -> hashesRead.put(file.name(), file.sha256()));
+                FileContents.read(database, kind, storedTable(kind, locate(kind, having)), shard)
+                        .forEach((index, found) -> {
+                            SegmentFiles segment = having.get(index);
+                            requireSound(Objects.requireNonNull(segment.file(kind)), found);
+                            provenDigests.merge(segment.firstPosition(), found.digest(), Long::sum);
+                            held.merge(
+                                    segment.number(),
+                                    new Contents(
+                                            found.rows(),
+                                            found.positionsHash(),
+                                            found.firstStampMs(),
+                                            found.lastStampMs()),
+                                    Contents::plus);
+                        });
             }
         }
         for (SegmentFiles segment : of) {

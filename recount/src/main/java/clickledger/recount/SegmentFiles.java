@@ -3,6 +3,7 @@ package clickledger.recount;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,8 @@ public record SegmentFiles(
 
     /** The two kinds of file. */
     public enum Kind {
-        ATTEMPTS("0::BIGINT AS advertiser_id, 0::BIGINT AS ad_id, 0::BIGINT AS cost_micros, '' AS source"),
+        ATTEMPTS(
+                "0::BIGINT AS advertiser_id, 0::BIGINT AS ad_id, 0::BIGINT AS cost_micros, '' AS source, '' AS backfill"),
         VERDICTS("'' AS verdict_id, '' AS action, '' AS reason, '' AS author, "
                 + "0::BIGINT AS advertiser_id, '' AS public_reason, 0::BIGINT AS rules_version");
 
@@ -51,9 +53,17 @@ public record SegmentFiles(
         /** The columns that the rules and the sums by source read. */
         public List<String> judgedColumns() {
             return List.of((this == ATTEMPTS
-                            ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros source"
+                            ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros source backfill"
                             : "position stamp_ms verdict_id click_id action event_time_ms advertiser_id rules_version")
                     .split(" "));
+        }
+
+        /** SQL for the columns of a carried file. */
+        public String carriedColumns(boolean withSource, boolean withBackfill) {
+            return judgedColumns().stream()
+                    .filter(column ->
+                            (withSource || !column.equals("source")) && (withBackfill || !column.equals("backfill")))
+                    .collect(Collectors.joining(", "));
         }
 
         /** SQL for an empty table with the columns of such a file. */

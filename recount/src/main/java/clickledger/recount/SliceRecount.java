@@ -55,6 +55,7 @@ final class SliceRecount {
         database.execute(Database.script("histories"));
         new Suspects(database, archive, limits, endMs).find(ids, fromMs, lastMs);
         database.set("attempts", archive.table(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs)));
+        ids.select(database);
         database.execute(Database.script("judged"));
         return database.number("SELECT count(*) FROM suspects");
     }
@@ -191,11 +192,24 @@ final class SliceRecount {
         }
         for (HashSlice range : ids.split(ranges)) {
             range.select(database);
+            linkBackfilled();
             database.execute(Database.script("judge-attempts"));
-            if (!verdictsLoaded.isEmpty()) {
+            if (database.number("SELECT count(*) FROM verdict_history") > 0) {
                 database.execute(Database.script("name-clicks"));
                 database.execute(Database.script("judge-verdicts"));
             }
+        }
+    }
+
+    /** Leaves each repeat with its click. Every round halves the chains, which one id's duplicates can make millions long. */
+    private void linkBackfilled() {
+        database.execute(Database.script("link-backfilled"));
+        while (database.number("SELECT count(*) FROM repeats WHERE earlier_run IN (SELECT run FROM repeats)") > 0) {
+            database.execute("""
+                    CREATE OR REPLACE TABLE repeats AS
+                    SELECT a.run, coalesce(e.earlier_run, a.earlier_run) AS earlier_run
+                    FROM repeats a LEFT JOIN repeats e ON a.earlier_run = e.run
+                    """);
         }
     }
 

@@ -3,7 +3,7 @@
 CREATE TABLE suspects (id_hash BIGINT);
 CREATE TABLE attempt_history (
     id_hash BIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
-    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT, source VARCHAR);
+    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT, source VARCHAR, backfill VARCHAR);
 CREATE TABLE verdict_history (
     id_hash BIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
     verdict_id VARCHAR, is_void BOOLEAN, event_time_ms BIGINT, advertiser_id BIGINT, version BIGINT, is_thinned BOOLEAN);
@@ -11,7 +11,7 @@ CREATE TABLE verdict_history (
 -- The rows that come from no file that is read whole, as the archive has them. See OldRowSource.
 CREATE TABLE old_attempts (
     position BIGINT, stamp_ms BIGINT, click_id VARCHAR,
-    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT, source VARCHAR, batch INTEGER);
+    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT, source VARCHAR, backfill VARCHAR, batch INTEGER);
 CREATE TABLE old_verdicts (
     position BIGINT, stamp_ms BIGINT, verdict_id VARCHAR, click_id VARCHAR,
     action VARCHAR, event_time_ms BIGINT, advertiser_id BIGINT, rules_version BIGINT, batch INTEGER);

@@ -10,7 +10,7 @@ CREATE OR REPLACE TABLE days AS
             SELECT click_id, stamp_ms // day_ms() AS day, min(position) AS first_position,
                 min(stamp_ms) AS first_ms, max(stamp_ms) AS last_ms
             FROM attempt_history
-            WHERE ${in_range}
+            WHERE ${in_range} AND id_hash NOT IN (FROM backfilled)
             GROUP BY ALL))
     WINDOW by_day AS (PARTITION BY click_id ORDER BY day);
 
@@ -21,10 +21,20 @@ CREATE OR REPLACE TABLE day_clicks AS
     FROM days d JOIN attempt_history ON position = click_position
     WHERE ${in_range};
 
+-- Each attempt of a backfilled id gets a day of its own, with a negative number.
+INSERT INTO day_clicks
+    SELECT a.click_id, a.id_hash, -1 - a.position, a.position, a.stamp_ms,
+        c.position, c.stamp_ms, c.event_time_ms, c.advertiser_id, c.ad_id, c.cost_micros, c.source
+    FROM runs a LEFT JOIN repeats USING (run) JOIN runs c ON c.position = coalesce(earlier_run, a.run);
+DROP TABLE runs;
+
 -- Every gathered attempt of one range of ids, with the click that it is or repeats.
 CREATE OR REPLACE VIEW tries AS
     SELECT * EXCLUDE (day, click_id_hash, first_position, last_ms), position = click_position AS is_click
-    FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
+    FROM (
+        SELECT *, if(id_hash IN (FROM backfilled), -1 - position, stamp_ms // day_ms()) AS day
+        FROM attempt_history WHERE ${in_range})
+    JOIN day_clicks USING (click_id, day);
 
 INSERT INTO corrections
 SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros, position, source

@@ -49,8 +49,9 @@ CREATE OR REPLACE TABLE voids AS
     awaited AS (
         SELECT v.position, arg_min(a.click_position, a.position) AS click_position, min(a.stamp_ms) AS stamp_ms
         FROM (FROM found WHERE click_position IS NULL) v
-        JOIN tries a ON v.click_id = a.click_id AND a.position > v.position AND a.stamp_ms - v.stamp_ms <= day_ms()
-        WHERE if(v.version = 1, a.is_click,
+        JOIN tries a ON v.click_id = a.click_id AND a.position > v.position
+            AND if(a.backfill IS NULL, a.stamp_ms - day_ms(), a.event_time_ms - horizon_ms()) <= v.stamp_ms
+        WHERE if(v.version = 1, a.is_click AND a.backfill IS NULL,
             coalesce(a.event_time_ms BETWEEN v.event_time_ms - horizon_ms() AND v.event_time_ms + horizon_ms(), true)
             AND may_name(v.stamp_ms, v.advertiser_id, a.click_event_time_ms, a.click_advertiser_id))
         GROUP BY v.position)
@@ -93,7 +94,7 @@ INSERT INTO findings BY NAME
 FROM (
     SELECT position, stamp_ms, click_id, verdict_id, true AS is_void
     FROM voids
-    WHERE click_position IS NULL AND coalesce(retracted_ms - stamp_ms > day_ms(), true)
+    WHERE (click_position IS NULL OR void_from_ms - stamp_ms > day_ms()) AND coalesce(retracted_ms - stamp_ms > day_ms(), true)
     UNION ALL
     SELECT r.position, r.stamp_ms, r.click_id, r.verdict_id, false
     FROM (FROM fresh WHERE NOT is_void) r

@@ -9,4 +9,9 @@ INSERT INTO judged
     WHERE in_slice(stamp_ms) AND NOT is_billed(stamp_ms, event_time_ms)
         AND id_hash IN (SELECT id_hash FROM recent_verdicts EXCEPT FROM judged);
 
+-- A backfilled attempt may repeat one from long before, and may end the wait of an old void.
+INSERT INTO judged
+    SELECT hash_of(click_id) AS id_hash FROM ${attempts} WHERE backfill IS NOT NULL AND in_slice(stamp_ms) AND ${in_range}
+    EXCEPT FROM judged;
+
 INSERT INTO suspects FROM judged;

@@ -10,7 +10,7 @@ CREATE OR REPLACE TABLE clicks AS
     FROM judged_days WHERE click_position = first_position;
 
 CREATE OR REPLACE VIEW inexact AS
-    FROM (FROM verdicts WHERE is_void AND version > 1 AND event_time_ms IS NOT NULL) v
+    FROM (FROM verdicts WHERE is_void AND version > 1 AND (event_time_ms IS NOT NULL OR id_hash IN (FROM backfilled))) v
     ANTI JOIN clicks c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
         AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id);
 
@@ -19,7 +19,8 @@ CREATE OR REPLACE VIEW inexact AS
 -- Only voids ask, so a stretch of positions that has none of the id's is one row, however many times its attempts have.
 CREATE OR REPLACE MACRO long_stretch(place) AS place // 1048576;
 CREATE OR REPLACE MACRO short_stretch(place) AS place // 1024;
-CREATE OR REPLACE TABLE asking AS SELECT DISTINCT id_hash, long_stretch(position) AS long, short_stretch(position) AS short FROM inexact;
+CREATE OR REPLACE TABLE asking AS SELECT DISTINCT id_hash, long_stretch(position) AS long, short_stretch(position) AS short
+    FROM inexact ANTI JOIN backfilled USING (id_hash);
 CREATE OR REPLACE TABLE spans AS
     SELECT click_position, position,
         min(first_ms) OVER so_far AS earliest_ms, max(last_ms) OVER so_far AS latest_ms
@@ -33,16 +34,27 @@ CREATE OR REPLACE TABLE spans AS
             if(near.long IS NULL, NULL, short_stretch(position)), if(nearer.short IS NULL, NULL, event_time_ms))
     WINDOW so_far AS (PARTITION BY click_position ORDER BY position);
 
+CREATE OR REPLACE TABLE backfilled_tries AS
+    SELECT d.*, position, stamp_ms, event_time_ms FROM attempt_history JOIN (FROM judged_days WHERE day < 0) d ON position = first_position;
+
 CREATE OR REPLACE MACRO nearest_clicks(voids) AS TABLE
-    SELECT position, min(click_position) AS click_position, count(*) > 1 AS is_tie
-    FROM (
+    WITH distances AS (
         SELECT v.position, s.click_position,
             greatest(s.earliest_ms - v.event_time_ms, v.event_time_ms - s.latest_ms, 0) AS distance_ms
         FROM query_table(voids) v
         JOIN clicks c ON v.click_id = c.click_id AND c.position < v.position
             AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)
         ASOF JOIN spans s ON c.position = s.click_position AND v.position > s.position
-        QUALIFY distance_ms = min(distance_ms) OVER (PARTITION BY v.position))
+        UNION ALL
+        -- A backfilled id's attempts are compared one by one, and it may have two clicks within a horizon of stamps.
+        SELECT v.position, a.click_position, min(coalesce(abs(a.event_time_ms - v.event_time_ms), 0))
+        FROM query_table(voids) v
+        JOIN backfilled_tries a ON v.click_id = a.click_id AND a.position < v.position
+        WHERE may_name(v.stamp_ms, v.advertiser_id, a.click_event_time_ms, a.click_advertiser_id)
+            AND (v.event_time_ms IS NOT NULL OR v.stamp_ms - a.stamp_ms <= horizon_ms())
+        GROUP BY ALL)
+    SELECT position, min(click_position) AS click_position, count(*) > 1 AS is_tie
+    FROM (FROM distances QUALIFY distance_ms = min(distance_ms) OVER (PARTITION BY position))
     WHERE distance_ms <= horizon_ms()
     GROUP BY position;
 

@@ -6,11 +6,12 @@ WITH firsts AS (
     FROM attempt_history
     WHERE id_hash IN (FROM judged)
     GROUP BY click_id)
-SELECT id_hash, click_id, event_time_ms - horizon_ms() - lead_ms() AS first_ms,
-    least(event_time_ms + horizon_ms() + day_ms(), stamp_ms) AS last_ms, true AS is_whole
+-- A backfill may bring such an attempt two weeks later, also to a void that has no time and still waits.
+SELECT id_hash, click_id, coalesce(event_time_ms - horizon_ms() - lead_ms(), stamp_ms) AS first_ms,
+    least(event_time_ms, stamp_ms) + horizon_ms() + backfill_ms() AS last_ms, true AS is_whole
 FROM (
     FROM verdict_history
     WHERE is_void AND version > 1
-        AND event_time_ms BETWEEN stamp_ms - reach_ms() - 2 * horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
+        AND coalesce(event_time_ms BETWEEN stamp_ms - reach_ms() - 2 * horizon_ms() AND stamp_ms + 2 * horizon_ms(), true)) v
 ANTI JOIN firsts c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
     AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)

@@ -11,8 +11,9 @@ CREATE MACRO memory_ms(version) AS if(version = 1, reach_ms(), reach_ms() + 2 * 
 CREATE MACRO may_name(void_ms, void_advertiser_id, click_event_time_ms, click_advertiser_id) AS
     click_event_time_ms >= void_ms - reach_ms() AND coalesce(void_advertiser_id = click_advertiser_id, true);
 
-CREATE MACRO is_valid(stamp_ms, event_time_ms) AS
-    event_time_ms BETWEEN stamp_ms - day_ms() AND stamp_ms + lead_ms();
+CREATE MACRO backfill_ms() AS 14 * day_ms();
+CREATE MACRO is_valid(stamp_ms, event_time_ms, backfill) AS
+    event_time_ms BETWEEN stamp_ms - if(backfill IS NULL, day_ms(), backfill_ms()) AND stamp_ms + lead_ms();
 
 CREATE MACRO in_slice(stamp_ms) AS stamp_ms >= ${from_ms} AND stamp_ms < ${to_ms};
 

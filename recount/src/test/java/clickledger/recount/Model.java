@@ -31,6 +31,7 @@ final class Model {
         final Attempt attempt;
         final List<Long> eventTimesMs = new ArrayList<>();
         int voids;
+        long lastStampMs;
 
         Click(Attempt attempt) {
             this.attempt = attempt;
@@ -42,6 +43,10 @@ final class Model {
         final Verdict verdict;
         final long position;
         boolean waiting;
+
+        /** A void with neither a click nor a retraction, though it may have been reported as unmatched. */
+        boolean seeking;
+
         Click click;
 
         Open(Verdict verdict, long position) {
@@ -52,7 +57,7 @@ final class Model {
 
     private final ZoneId zone;
     private final long graceMs;
-    private final Map<String, Long> lastValidMs = new HashMap<>();
+    private final Map<String, List<Map.Entry<Attempt, Click>>> valid = new HashMap<>();
     private final Map<List<Object>, Long> lastVerdictMs = new HashMap<>();
     private final Map<String, List<Click>> clicks = new HashMap<>();
     private final Map<String, List<Open>> verdicts = new HashMap<>();
@@ -132,13 +137,19 @@ final class Model {
 
     private void attempt(Attempt attempt) {
         long stampMs = attempt.stampMs();
-        if (stampMs - attempt.eventTimeMs() > DAY_MS || attempt.eventTimeMs() - stampMs > LEAD_MS) {
-            counts.merge(period(stampMs - graceMs), new Counts(1, 0, 0, 0), Counts::plus);
+        boolean backfilled = attempt.backfill() != null;
+        int tooOld = stampMs - attempt.eventTimeMs() > (backfilled ? 14 : 1) * DAY_MS ? 1 : 0;
+        if (tooOld == 1 || attempt.eventTimeMs() - stampMs > LEAD_MS) {
+            counts.merge(
+                    period(stampMs - graceMs),
+                    new Counts(1, 0, 0, 0, tooOld, BigInteger.valueOf(tooOld * attempt.costMicros())),
+                    Counts::plus);
             return;
         }
         List<Click> known = clicks.computeIfAbsent(attempt.clickId(), _ -> new ArrayList<>());
-        if (within(lastValidMs.put(attempt.clickId(), stampMs), HORIZON_MS, stampMs)) {
-            Attempt first = known.getLast().attempt;
+        Click click = repeated(attempt);
+        if (click != null) {
+            Attempt first = click.attempt;
             boolean conflict = within(first.stampMs(), REACH_MS, stampMs)
                     && (first.advertiserId() != attempt.advertiserId()
                             || first.adId() != attempt.adId()
@@ -148,23 +159,43 @@ final class Model {
                     .computeIfAbsent(billingPeriod(attempt, stampMs), _ -> new ArrayList<>())
                     .add(position);
         } else {
-            known.add(new Click(attempt));
+            click = new Click(attempt);
+            known.add(click);
             bill(attempt, stampMs, 1, 0);
         }
-        Click click = known.getLast();
+        valid.get(attempt.clickId()).add(Map.entry(attempt, click));
+        click.lastStampMs = stampMs;
         click.eventTimesMs.add(attempt.eventTimeMs());
         for (Open open : verdictsOn(attempt.clickId())) {
-            if (open.waiting && open.verdict.isVoid() && takes(open.verdict, attempt, click)) {
+            if (open.seeking && takes(open.verdict, attempt, click)) {
                 attach(open, click, stampMs);
             }
         }
     }
 
+    private Click repeated(Attempt attempt) {
+        Click byStamp = null;
+        Click byTime = null;
+        for (Map.Entry<Attempt, Click> earlier : valid.computeIfAbsent(attempt.clickId(), _ -> new ArrayList<>())) {
+            boolean recent = within(earlier.getKey().stampMs(), HORIZON_MS, attempt.stampMs());
+            if (attempt.backfill() == null && earlier.getKey().backfill() == null) {
+                byStamp = recent ? earlier.getValue() : null;
+            } else if ((recent || attempt.backfill() != null)
+                    && Math.abs(earlier.getKey().eventTimeMs() - attempt.eventTimeMs()) <= HORIZON_MS) {
+                byTime = earlier.getValue();
+            }
+        }
+        return byStamp != null ? byStamp : byTime;
+    }
+
     private static boolean takes(Verdict waiting, Attempt attempt, Click click) {
         boolean isNear =
                 waiting.eventTimeMs() == null || Math.abs(waiting.eventTimeMs() - attempt.eventTimeMs()) <= HORIZON_MS;
-        return within(waiting.stampMs(), DAY_MS, attempt.stampMs())
-                && (waiting.version() == 1 ? click.eventTimesMs.size() == 1 : isNear && mayName(waiting, click));
+        return within(waiting.stampMs(), attempt.backfill() == null ? DAY_MS : 62 * DAY_MS, attempt.stampMs())
+                && attempt.eventTimeMs() <= waiting.stampMs() + HORIZON_MS
+                && (waiting.version() == 1
+                        ? click.eventTimesMs.size() == 1 && attempt.backfill() == null
+                        : isNear && mayName(waiting, click));
     }
 
     private void verdict(Verdict verdict) {
@@ -190,6 +221,7 @@ final class Model {
             open.waiting = opposite.isEmpty();
             for (Open withdrawn : opposite) {
                 withdrawn.waiting &= !within(withdrawn.verdict.stampMs(), DAY_MS, stampMs);
+                withdrawn.seeking = false;
                 detach(withdrawn, stampMs);
             }
         } else if (!within(lastVerdictMs.get(key(verdict, false)), memoryMs, stampMs)) {
@@ -199,6 +231,7 @@ final class Model {
                 return;
             }
             open.waiting = named.isEmpty();
+            open.seeking = named.isEmpty();
             named.forEach(click -> attach(open, click, stampMs));
         }
         lastVerdictMs.put(key(verdict, verdict.isVoid()), stampMs);
@@ -216,8 +249,9 @@ final class Model {
             }
         }
         if (timeMs == null || verdict.version() == 1) {
-            boolean live = within(lastValidMs.get(verdict.clickId()), HORIZON_MS, verdict.stampMs());
-            return live && allowed.contains(all.getLast()) ? List.of(all.getLast()) : List.of();
+            return allowed.stream()
+                    .filter(click -> within(click.lastStampMs, HORIZON_MS, verdict.stampMs()))
+                    .toList();
         }
         TreeMap<Long, List<Click>> byDistance = new TreeMap<>();
         for (Click click : allowed) {
@@ -248,7 +282,8 @@ final class Model {
     }
 
     private void attach(Open open, Click click, long stampMs) {
-        open.waiting = false;
+        open.waiting = !within(open.verdict.stampMs(), DAY_MS, stampMs);
+        open.seeking = false;
         open.click = click;
         digest(open, stampMs, 1, click.voids == 0);
         if (click.voids++ == 0) {

@@ -85,6 +85,29 @@ class PeriodRecountTest {
         }
     }
 
+    /** As from a file whose column of ids is a constant. Its rows take turns between two clicks, so each is a link of a long chain. */
+    @Test
+    void aBackfillOfOneIdIsNotComparedRowWithRow() {
+        int rows = 300_000;
+        List<SegmentFiles> manifest = List.of(
+                generate(0, rows, "'c'", "5", "${now} - range - range % 2 * 5 * " + DAY_MS, ", 'outage' AS backfill"));
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 1 << 30))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.counts().duplicates()).isEqualTo(rows - 2);
+        }
+    }
+
+    @Test
+    void aBackfillOfManyIdsNeedsNoDisk() {
+        int rows = Integer.getInteger("recount.backfilled", 500_000);
+        List<SegmentFiles> manifest = List.of(
+                generate(0, rows, "md5(range::VARCHAR)", "5", "${now} - 3 * " + DAY_MS, ", 'outage' AS backfill"));
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.priorPeriods().clicks()).isEqualTo(rows);
+        }
+    }
+
     /** Each retry has a time of its own, and the void gives that of a retry. */
     @Test
     void norWhenThatIdIsVoided() {
@@ -225,6 +248,27 @@ class PeriodRecountTest {
         }
     }
 
+    /** The two clicks share a stamp. Once the retry of one has left the horizon, only the other has an attempt within it. */
+    @Test
+    void findsTheOneRepeatThatABackfillsTieLetsThrough() {
+        long tiedMs = START_MS + 1000 - DAY_MS - 300_000;
+        Row.Attempt old = new Row.Attempt(tiedMs, "c", 1, 1, tiedMs - 5 * DAY_MS, 7, "outage");
+        List<Row> log = List.of(
+                click("c", tiedMs),
+                old,
+                new Row.Attempt(START_MS, "c", 1, 1, old.eventTimeMs(), 7, "outage"),
+                new Row.Verdict(START_MS, "c", "v", true, null),
+                new Row.Verdict(START_MS + 2000, "c", "v", true, null),
+                new Row.Attempt(START_MS + 3000, "c", 1, 1, START_MS - 9 * DAY_MS, 9, "outage"),
+                new Row.Verdict(START_MS + 4000, "c", "v", true, null));
+        List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 10);
+        try (PeriodRecount recount = start(folder::resolve, TestArchive.LIMITS)) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.priorPeriods().voided()).isOne();
+            assertThat(recount.priorPeriods().costMicros()).isEqualTo(9 - 7);
+        }
+    }
+
     /** A repeat in the middle is the first that is not rejected. Without it, a void for no click would take the key. */
     @Test
     void findsTheOneRepeatOfAVoidThatTakesEffect() {
@@ -323,14 +367,18 @@ class PeriodRecountTest {
     }
 
     private SegmentFiles generate(int number, long rows, String id, String cost, String time) {
+        return generate(number, rows, id, cost, time, "");
+    }
+
+    private SegmentFiles generate(int number, long rows, String id, String cost, String time, String moreColumns) {
         Path file = folder.resolve("attempts-" + number + ".parquet");
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
             database.set("file", Database.literal(file));
             database.set("now", START_MS);
             database.execute("""
                     COPY (SELECT range AS position, ${now} + range // 1000 AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
-                        1::BIGINT AS advertiser_id, %s AS event_time_ms, %s::BIGINT AS cost_micros, NULL::VARCHAR AS source FROM range(%d, %d))
-                    TO ${file}""".formatted(id, time, cost, number * rows, (number + 1) * rows));
+                        1::BIGINT AS advertiser_id, %s AS event_time_ms, %s::BIGINT AS cost_micros, NULL::VARCHAR AS source %s FROM range(%d, %d))
+                    TO ${file}""".formatted(id, time, cost, moreColumns, number * rows, (number + 1) * rows));
         }
         SegmentFiles.File attempts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
         return new SegmentFiles(

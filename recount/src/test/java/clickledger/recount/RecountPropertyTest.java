@@ -61,15 +61,27 @@ class RecountPropertyTest {
     };
     private static final long[] AGES_MS = {0, 0, 0, 1000, 3_600_000, DAY_MS / 2, DAY_MS, -LEAD_MS};
     private static final long[] ERRORS_MS = {0, 0, 0, 1000, -1000, HORIZON_MS, -HORIZON_MS};
+    private static final long[] BACKFILL_AGES_MS = {0, DAY_MS, HORIZON_MS, 2 * HORIZON_MS, 3 * DAY_MS, 14 * DAY_MS};
+    private static final long[] BACKFILL_GAPS_MS = {0, 2 * DAY_MS, 5 * DAY_MS, 14 * DAY_MS, 14 * DAY_MS + HORIZON_MS};
+
+    /** From this seed on, half of the attempts are backfilled. */
+    private static final int FIRST_BACKFILL_SEED = 1_680_000;
+
     private static final long[] ADVERTISERS = {1, 2, Long.MAX_VALUE};
 
     @TempDir
     Path folder;
 
     private Random random;
+    private boolean backfills;
+
+    private static IntStream backfillSeeds() {
+        return IntStream.range(
+                FIRST_BACKFILL_SEED, FIRST_BACKFILL_SEED + Integer.getInteger("recount.backfillSeeds", 3));
+    }
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("recount.seeds", 12));
+        return IntStream.concat(IntStream.range(0, Integer.getInteger("recount.seeds", 12)), backfillSeeds());
     }
 
     @ParameterizedTest
@@ -192,7 +204,7 @@ class RecountPropertyTest {
     }
 
     static IntStream seedsOfLookups() {
-        return IntStream.range(0, Integer.getInteger("recount.seeds", 4));
+        return IntStream.concat(IntStream.range(0, Integer.getInteger("recount.seeds", 4)), backfillSeeds());
     }
 
     /** Each id gets only the old rows that its own rows ask for. Then those alone must do for an auditor. */
@@ -273,6 +285,7 @@ class RecountPropertyTest {
 
     private List<Row> log(int seed, int ids) {
         random = new Random(seed * 7919L);
+        backfills = seed >= FIRST_BACKFILL_SEED;
         List<Row> log = new ArrayList<>();
         for (int id = 0; id < ids; id++) {
             log.addAll(story(SenderTexts.id(id), borders(seed)));
@@ -318,7 +331,12 @@ class RecountPropertyTest {
         boolean reused = random.nextInt(8) == 0;
         for (int i = 1; i < stampsMs.length; i++) {
             long sinceMs = stampsMs[random.nextInt(3) == 0 ? random.nextInt(i) : i - 1];
-            stampsMs[i] = Math.max(stampsMs[i - 1], sinceMs + (reused && i == 1 ? HORIZON_MS + 2 : near(GAPS_MS)));
+            stampsMs[i] = Math.max(
+                    stampsMs[i - 1],
+                    sinceMs
+                            + (reused && i == 1
+                                    ? HORIZON_MS + 2
+                                    : near(backfills && random.nextInt(3) == 0 ? BACKFILL_GAPS_MS : GAPS_MS)));
         }
         long shiftMs = anchor(borders) - stampsMs[Math.max(0, stampsMs.length - 1 - random.nextInt(2))];
         List<Row> rows = new ArrayList<>();
@@ -332,7 +350,12 @@ class RecountPropertyTest {
                 Row verdict = verdict(stampMs, clickId, rows, eventTimesMs, stampMs < upgradeMs ? 1 : Rules.VERSION);
                 rows.addAll(Collections.nCopies(random.nextInt(8) == 0 ? 3 : 1, verdict));
             } else {
-                long eventTimeMs = knownMs != null && random.nextInt(4) == 0 ? knownMs : stampMs - near(AGES_MS);
+                boolean backfilled = backfills && stampMs >= upgradeMs && random.nextBoolean();
+                long eventTimeMs = !backfilled
+                        ? (knownMs != null && random.nextInt(4) == 0 ? knownMs : stampMs - near(AGES_MS))
+                        : knownMs != null && random.nextBoolean()
+                                ? knownMs + near(ERRORS_MS)
+                                : stampMs - near(BACKFILL_AGES_MS);
                 eventTimesMs.add(eventTimeMs);
                 rows.add(new Row.Attempt(
                         stampMs,
@@ -340,7 +363,8 @@ class RecountPropertyTest {
                         random.nextInt(4) == 0 ? ADVERTISERS[random.nextInt(ADVERTISERS.length)] : 1,
                         random.nextInt(8) == 0 ? Long.MAX_VALUE : 1,
                         eventTimeMs,
-                        random.nextInt(8) == 0 ? 1_000_000_000_000L : 250_000));
+                        random.nextInt(8) == 0 ? 1_000_000_000_000L : 250_000,
+                        backfilled ? "outage" : null));
             }
         }
         return rows;

@@ -6,8 +6,19 @@ sealed interface Row {
 
     String clickId();
 
-    record Attempt(long stampMs, String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros)
+    record Attempt(
+            long stampMs,
+            String clickId,
+            long advertiserId,
+            long adId,
+            long eventTimeMs,
+            long costMicros,
+            String backfill)
             implements Row {
+        Attempt(long stampMs, String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros) {
+            this(stampMs, clickId, advertiserId, adId, eventTimeMs, costMicros, null);
+        }
+
         /** One of seven, so that a duplicate's mostly differs from its click's. */
         String source() {
             int number = Math.floorMod(stampMs + eventTimeMs / 3, 7);

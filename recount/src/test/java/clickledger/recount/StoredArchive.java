@@ -67,7 +67,10 @@ final class StoredArchive {
                     attempts,
                     rows.size() - attempts,
                     rows.getFirst().stampMs(),
-                    rows.getLast().stampMs());
+                    rows.getLast().stampMs(),
+                    rows.stream().anyMatch(row -> row instanceof Row.Attempt a && a.backfill() != null)
+                            ? new SegmentInfo.Backfilled(0, Long.MAX_VALUE)
+                            : null);
         }
 
         @Override
@@ -82,7 +85,8 @@ final class StoredArchive {
                                 a.adId(),
                                 a.eventTimeMs(),
                                 a.costMicros(),
-                                a.source()))));
+                                a.source(),
+                                a.backfill()))));
                         packed.next();
                         visitor.attempt(position++, a.stampMs(), packed);
                     }

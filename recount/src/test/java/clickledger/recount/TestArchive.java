@@ -34,9 +34,11 @@ final class TestArchive {
                 // The release that had the first rules wrote fewer columns.
                 boolean isOld = log.subList(first, end).stream()
                         .noneMatch(row -> row instanceof Row.Verdict verdict && verdict.version() > 1);
+                boolean backfills = log.subList(first, end).stream()
+                        .anyMatch(row -> row instanceof Row.Attempt attempt && attempt.backfill() != null);
                 for (int position = first; position < end; position++) {
                     Row row = log.get(position);
-                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row, isOld));
+                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row, isOld, backfills));
                 }
                 int number = segments.size();
                 segments.add(new SegmentFiles(
@@ -48,7 +50,8 @@ final class TestArchive {
                         file(
                                 database,
                                 folder.resolve("attempts-" + number + tag + ".parquet"),
-                                "advertiser_id, ad_id, event_time_ms, cost_micros, source",
+                                "advertiser_id, ad_id, event_time_ms, cost_micros, source"
+                                        + (backfills ? ", backfill" : ""),
                                 attempts),
                         file(
                                 database,
@@ -60,16 +63,17 @@ final class TestArchive {
         return segments;
     }
 
-    private static String values(long position, Row row, boolean isOld) {
+    private static String values(long position, Row row, boolean isOld, boolean backfills) {
         String rest = switch (row) {
             case Row.Attempt a ->
                 "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT, %s"
-                        .formatted(
-                                a.advertiserId(),
-                                a.adId(),
-                                a.eventTimeMs(),
-                                a.costMicros(),
-                                a.source() == null ? "NULL::VARCHAR" : text(a.source()));
+                                .formatted(
+                                        a.advertiserId(),
+                                        a.adId(),
+                                        a.eventTimeMs(),
+                                        a.costMicros(),
+                                        a.source() == null ? "NULL::VARCHAR" : text(a.source()))
+                        + (!backfills ? "" : a.backfill() == null ? ", NULL" : ", " + text(a.backfill()));
             case Row.Verdict v ->
                 "%s, '%s', %d::BIGINT".formatted(text(v.verdictId()), v.isVoid() ? "void" : "retract", v.eventTimeMs())
                         + (isOld ? "" : ", %d::BIGINT, %d::BIGINT".formatted(v.advertiserId(), v.version()));

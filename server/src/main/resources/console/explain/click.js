@@ -270,7 +270,13 @@ function chain(query, signal) {
  */
 function attemptColumns(click) {
   return [
-    { title: "Received", cell: (attempt) => formatInstant(attempt.received_at) },
+    {
+      title: "Received",
+      cell: (attempt) => [
+        formatInstant(attempt.received_at),
+        attempt.backfill && badge(`backfill ${attempt.backfill}`),
+      ],
+    },
     {
       title: "Outcome",
       cell: (attempt) =>

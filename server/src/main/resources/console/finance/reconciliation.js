@@ -36,6 +36,12 @@ export function reconciliation(recount) {
         money(recount.prior_period_cost_micros, "+"),
         `. Among the duplicates: ${counted(recount.conflicts, "conflict")}.`,
       ),
+      recount.too_old != null &&
+        note(
+          `Too old: ${counted(recount.too_old, "attempt")} worth `,
+          money(recount.too_old_cost_micros ?? 0n),
+          ". A backfill can bill clicks that are up to 14 days old.",
+        ),
     ),
     card(
       "Fast path against recount",

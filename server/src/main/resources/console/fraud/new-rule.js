@@ -13,7 +13,15 @@ import { timeField } from "../ui/time-field.js";
 /** The node gives up after two minutes. */
 const PREVIEW_TIMEOUT_MS = 125_000;
 /** @type {(keyof Api.Criteria)[]} */
-const OTHER_TERMS = ["advertiser_id", "ad_id", "source", "max_clicks_per_minute", "reason", "public_reason"];
+const OTHER_TERMS = [
+  "advertiser_id",
+  "ad_id",
+  "source",
+  "backfill",
+  "max_clicks_per_minute",
+  "reason",
+  "public_reason",
+];
 
 /**
  * A rule can be applied only from its preview, and any edit takes the preview away.
@@ -28,6 +36,7 @@ export function newRulePage({ signal }) {
     idField("Advertiser id", "advertiser_id"),
     idField("Ad id, with its advertiser", "ad_id"),
     field("Source", "source", { maxlength: 128 }),
+    field("Added by the backfill named", "backfill", { maxlength: 64 }),
     field("Limit: clicks per source, ad and minute", "max_clicks_per_minute", { type: "number", min: 1 }),
     field("Reason, for staff only", "reason", { maxlength: 128 }),
     field("Public reason, which the advertiser sees", "public_reason", { maxlength: 128 }),
@@ -37,7 +46,7 @@ export function newRulePage({ signal }) {
     card(
       "Which clicks to void",
       note(
-        "Give a range of event time, and at least a source, an advertiser or a limit. A click must meet all that you give. Where a source passes the limit, all its clicks on that ad in that minute are voided.",
+        "Give a range of event time, and at least a source, an advertiser, a backfill or a limit. A click must meet all that you give. Where a source passes the limit, all its clicks on that ad in that minute are voided.",
       ),
       h(
         "div",

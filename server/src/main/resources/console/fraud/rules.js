@@ -141,12 +141,13 @@ function stateBadge({ state }) {
 }
 
 /** @param {Api.Criteria} rule */
-function criteriaWords({ source, advertiser_id: advertiser, ad_id: ad, max_clicks_per_minute: limit }) {
+function criteriaWords({ source, backfill, advertiser_id: advertiser, ad_id: ad, max_clicks_per_minute: limit }) {
   return [
     "Clicks",
     source === "" ? " with an empty source" : source && [" from the source ", given(source)],
     ad && ` on ad ${ad}`,
     advertiser && ` of advertiser ${advertiser}`,
+    backfill && [" added by the backfill ", given(backfill)],
     limit != null && ` in minutes when one source has more than ${count(limit)} on one ad`,
   ];
 }

@@ -96,6 +96,8 @@ declare namespace Api {
   interface Reconciliation {
     attempts: number;
     invalid: number;
+    too_old?: number | null;
+    too_old_cost_micros?: bigint | null;
     duplicates: number;
     conflicts: number;
     voided: number;
@@ -157,6 +159,7 @@ declare namespace Api {
   }
 
   interface Attempt {
+    backfill?: string | null;
     received_at: string;
     status: string;
     click_id: string;
@@ -259,6 +262,7 @@ declare namespace Api {
     advertiser_id?: string | null;
     ad_id?: string | null;
     source?: string | null;
+    backfill?: string | null;
     max_clicks_per_minute?: number | null;
     reason?: string | null;
     public_reason?: string | null;

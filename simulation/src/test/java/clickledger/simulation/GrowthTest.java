@@ -12,6 +12,7 @@ import clickledger.simulation.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,15 +26,15 @@ class GrowthTest {
         List<Integer> amidFaults = Runs.all(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
                 seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
-                GrowthTest::run);
+                seed -> run(seed, UnaryOperator.identity()));
         int births = amidFaults.stream().mapToInt(Integer::intValue).sum();
         System.out.printf("%,d schedules: %,d fences came amid the faults%n", SCHEDULES, births);
         assertThat(births).isGreaterThanOrEqualTo(SCHEDULES / 2);
     }
 
-    private static int run(long seed) {
+    static int run(long seed, UnaryOperator<Schedule> variant) {
         Ambush ambush = new Ambush();
-        Schedule schedule = new Schedule(seed, Setup.draw(seed), ambush::around);
+        Schedule schedule = variant.apply(new Schedule(seed, Setup.draw(seed), ambush::around));
         World world = schedule.world();
         ambush.schedule = schedule;
         WatchingRule rule = WatchingRule.create(schedule);

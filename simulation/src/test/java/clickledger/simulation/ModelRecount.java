@@ -170,7 +170,7 @@ final class ModelRecount implements World.NodeService {
         Amounts prior = Truth.sum(billed.changes().stream()
                 .filter(change -> calendar.periodOf(change.click().eventTimeMs()) < period)
                 .toList());
-        return new Recounting.Result(partitions, prior, 0, 0, 0, 0, billed.cut());
+        return new Recounting.Result(partitions, prior, 0, 0, 0, 0, billed.cut(), null);
     }
 
     private static Recounting.Buckets buckets(Billed billed, int bits) {

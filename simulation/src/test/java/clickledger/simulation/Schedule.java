@@ -53,6 +53,9 @@ final class Schedule {
     private final Inspector inspector;
     private final BorderTraffic traffic;
 
+    /** The property adds them to any test's schedules. */
+    private boolean backfills = Boolean.getBoolean("simulation.backfills");
+
     Schedule(long seed) {
         this(seed, Setup.draw(seed), UnaryOperator.identity());
     }
@@ -72,6 +75,12 @@ final class Schedule {
         faults = new Faults(world);
         inspector = new Inspector(world);
         traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
+    }
+
+    /** A third of its attempts are then backfilled. */
+    Schedule withBackfills() {
+        backfills = true;
+        return this;
     }
 
     World world() {
@@ -176,7 +185,9 @@ final class Schedule {
     }
 
     private void sendAttempts(int count) {
-        writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
+        writers.sendAttempts(Stream.generate(() -> backfills && random.nextInt(3) == 0
+                        ? traffic.backfilled(time.nowMs())
+                        : traffic.attempt(time.nowMs()))
                 .limit(count)
                 .toList());
     }

@@ -45,7 +45,7 @@ class WrongRecountTest {
         return switch (answer) {
             case Recounting.Progress(Recounting.Result result) ->
                 new Recounting.Progress(
-                        new Recounting.Result(List.of(), result.priorPeriods(), 0, 0, 0, 0, result.archive()));
+                        new Recounting.Result(List.of(), result.priorPeriods(), 0, 0, 0, 0, result.archive(), null));
             case Recounting.Buckets _ -> new Recounting.Buckets(List.of());
             case Recounting.Windows _ -> new Recounting.Windows(List.of());
             default -> answer;

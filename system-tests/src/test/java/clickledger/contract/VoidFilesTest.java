@@ -27,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger void} does what its user meant, or fails and says why. Each test has advertisers of its own. */
 class VoidFilesTest {
+    private static final String BEYOND_BACKFILLS = "2026-12-23T12:00:00Z";
     private static final String FIRST = "2027-01-05T12:00:00Z";
     private static final String RETRIED = "2027-01-05T13:00:00Z";
     private static final String SECOND = "2027-01-06T18:00:00Z";
@@ -41,12 +42,12 @@ class VoidFilesTest {
 
     @BeforeAll
     static void storeThreeDays() throws IOException {
-        cluster = new ManualCluster(folder.resolve("cluster"), FIRST, Map.of());
+        cluster = new ManualCluster(folder.resolve("cluster"), BEYOND_BACKFILLS, Map.of());
+        run("void", file("expired.csv", "click_id", "never-came"));
         storeAt(FIRST, 1, "reused");
         storeAt(FIRST, 3, "old");
         storeAt(FIRST, 43, "numbered-old");
         storeAt(FIRST, 46, "numbered-anew", "cut-to-its-id");
-        run("void", file("expired.csv", "click_id", "never-came"));
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");

@@ -119,7 +119,8 @@ class ScriptedCluster implements ReplicaContext, Shards {
                                 List.of(),
                                 null,
                                 null,
-                                null)));
+                                null),
+                        null));
             case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));
             case Sealing.SumPartitions _ -> new Sealing.PartitionSums(adjustments, partition(billed));

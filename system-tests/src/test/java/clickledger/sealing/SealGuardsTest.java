@@ -302,7 +302,7 @@ class SealGuardsTest {
     }
 
     private static Recounting.Progress result(List<Sealing.PartitionSum> partitions, Seal.ArchiveCut archive) {
-        return new Recounting.Progress(new Recounting.Result(partitions, Amounts.ZERO, 0, 0, 0, 0, archive));
+        return new Recounting.Progress(new Recounting.Result(partitions, Amounts.ZERO, 0, 0, 0, 0, archive, null));
     }
 
     private static ClusterSpec specOf(int clickShards, int ledgerShards) {
@@ -330,7 +330,7 @@ class SealGuardsTest {
         tamper(
                 Recounting.Progress.class,
                 sound -> new Recounting.Progress(new Recounting.Result(
-                        partitions, prior, 100, 1000, 4, 6, sound.result().archive())));
+                        partitions, prior, 100, 1000, 4, 6, sound.result().archive(), null)));
 
         advanceTo(CUT_MS);
 
@@ -351,7 +351,9 @@ class SealGuardsTest {
                         cost,
                         0,
                         0,
-                        BigInteger.ZERO));
+                        BigInteger.ZERO,
+                        null,
+                        null));
     }
 
     @Test

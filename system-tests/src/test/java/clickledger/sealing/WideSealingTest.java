@@ -86,7 +86,8 @@ class WideSealingTest {
                                 0,
                                 ((Recounting.Progress) super.answer(node, request))
                                         .result()
-                                        .archive()));
+                                        .archive(),
+                                null));
                     case Recounting.RecountBuckets(var _, Sealing.SumBuckets sum) ->
                         new Recounting.Buckets(buckets(recounted, sum.scope(), sum.bits()));
                     case Recounting.RecountWindows(var _, Sealing.SumWindows sum) ->

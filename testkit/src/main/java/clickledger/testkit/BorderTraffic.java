@@ -85,6 +85,29 @@ public final class BorderTraffic {
         return sent.getLast();
     }
 
+    /** Its time is on the border of a backfill's reach, anywhere within that, or an earlier attempt's with or without an error. */
+    public Attempt backfilled(long nowMs) {
+        Attempt like = sent.isEmpty() || random.nextBoolean()
+                ? attempt(nowMs)
+                : sent.get(sent.size() - 1 - random.nextInt(Math.min(20, sent.size())));
+        long eventTimeMs = switch (random.nextInt(6)) {
+            case 0 -> beside(nowMs - CountingModel.BACKFILL_MS);
+            case 1 -> nowMs - random.nextLong(CountingModel.BACKFILL_MS);
+            case 2 -> like.eventTimeMs();
+            default -> beside(like.eventTimeMs() + (random.nextInt(4) - 2) * HORIZON_MS);
+        };
+        sent.add(new Attempt(
+                like.clickId(),
+                like.advertiserId(),
+                like.adId(),
+                eventTimeMs,
+                like.costMicros(),
+                like.source(),
+                "outage-" + random.nextInt(2)));
+        marksMs.add(eventTimeMs);
+        return sent.getLast();
+    }
+
     public Verdict verdict() {
         return verdict(ClickRules.VERSION);
     }

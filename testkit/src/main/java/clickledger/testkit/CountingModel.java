@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class CountingModel {
     public static final long DAY_MS = 24 * 60 * MINUTE_MS;
     public static final long HORIZON_MS = DAY_MS + 5 * MINUTE_MS;
     public static final long REACH_MS = 60 * DAY_MS;
+    public static final long BACKFILL_MS = 14 * DAY_MS;
     public static final long KEY_MS = 62 * DAY_MS;
 
     /** What happened to a click. */
@@ -89,13 +91,13 @@ public final class CountingModel {
 
     public ItemStatus add(Attempt attempt, long stampMs) {
         rows++;
-        if (stampMs - attempt.eventTimeMs() > DAY_MS) {
+        if (stampMs - attempt.eventTimeMs() > (attempt.backfill() == null ? DAY_MS : BACKFILL_MS)) {
             return ItemStatus.TOO_OLD;
         }
         if (attempt.eventTimeMs() - stampMs > 5 * MINUTE_MS) {
             return ItemStatus.IN_FUTURE;
         }
-        Optional<Attempt> repeated = clickInHorizon(attempt.clickId(), stampMs);
+        Optional<Attempt> repeated = repeatedClick(attempt, stampMs);
         Attempt click = repeated.orElse(attempt);
         attemptsOf(attempt.clickId()).add(new SeenAttempt(attempt, stampMs, click));
         if (repeated.isEmpty()) {
@@ -104,9 +106,12 @@ public final class CountingModel {
         }
         for (SeenVerdict seen : verdictsOf(attempt.clickId())) {
             boolean names = seen.verdict.rulesVersion() == 1
-                    ? repeated.isEmpty()
+                    ? repeated.isEmpty() && attempt.backfill() == null
                     : seen.mayName(click) && seen.distanceMs(attempt) <= HORIZON_MS;
-            if (names && seen.isWaitingVoid() && stampMs - seen.stampMs <= DAY_MS) {
+            if (names
+                    && seen.isWaitingVoid()
+                    && attempt.eventTimeMs() - seen.stampMs <= HORIZON_MS
+                    && stampMs - seen.stampMs <= (attempt.backfill() == null ? DAY_MS : KEY_MS)) {
                 putOn(seen, click, stampMs);
             }
         }
@@ -205,7 +210,10 @@ public final class CountingModel {
             }
         }
         if (verdict.eventTimeMs() == null || verdict.rulesVersion() == 1) {
-            return clickInHorizon(verdict.clickId(), seen.stampMs).filter(seen::mayName).stream()
+            return allowed.stream()
+                    .filter(attempt -> seen.stampMs - attempt.stampMs() <= HORIZON_MS)
+                    .map(SeenAttempt::click)
+                    .distinct()
                     .toList();
         }
         long nearestMs = allowed.stream()
@@ -226,11 +234,19 @@ public final class CountingModel {
         matches.add(new Match(seen.row, click, true, billingPeriod(click, stampMs)));
     }
 
-    private Optional<Attempt> clickInHorizon(String clickId, long stampMs) {
-        return attemptsOf(clickId).stream()
-                .filter(seen -> stampMs - seen.stampMs() <= HORIZON_MS)
+    private Optional<Attempt> repeatedClick(Attempt attempt, long stampMs) {
+        List<SeenAttempt> inReach = attemptsOf(attempt.clickId()).reversed().stream()
+                .filter(seen -> attempt.backfill() != null || stampMs - seen.stampMs() <= HORIZON_MS)
+                .toList();
+        return Stream.concat(
+                        inReach.stream()
+                                .filter(seen -> attempt.backfill() == null
+                                        && seen.attempt().backfill() == null),
+                        inReach.stream()
+                                .filter(seen ->
+                                        Math.abs(seen.attempt().eventTimeMs() - attempt.eventTimeMs()) <= HORIZON_MS))
                 .map(SeenAttempt::click)
-                .findAny();
+                .findFirst();
     }
 
     /** The latest void with the verdict's key that was no duplicate. */

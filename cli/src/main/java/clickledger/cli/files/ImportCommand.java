@@ -44,7 +44,7 @@ public final class ImportCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static final class Clicks implements Upload.Kind<Click> {
+    static class Clicks implements Upload.Kind<Click> {
         @Override
         public List<String> requiredColumns() {
             return List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros");

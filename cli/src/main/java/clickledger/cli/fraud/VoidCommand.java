@@ -94,6 +94,9 @@ public final class VoidCommand implements Callable<Integer> {
         @Option(names = "--ad", paramLabel = "ID", description = "Only this ad of that advertiser.")
         private @Nullable String ad;
 
+        @Option(names = "--backfill", paramLabel = "NAME", description = "Only the clicks that this backfill added.")
+        private @Nullable String backfill;
+
         @Option(
                 names = "--max-clicks-per-minute",
                 paramLabel = "N",
@@ -160,6 +163,9 @@ public final class VoidCommand implements Callable<Integer> {
         body.put("advertiser_id", rule.advertiser);
         body.put("ad_id", rule.ad);
         body.put("max_clicks_per_minute", rule.limit);
+        if (rule.backfill != null) {
+            body.put("backfill", rule.backfill);
+        }
         body.put("reason", reason);
         body.put("public_reason", publicReason);
         Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);

@@ -95,20 +95,21 @@ final class AttemptLookups {
 
     private void add(Pending.Attempts request) {
         List<Runnable> reads = request.probe().reads();
+        boolean few = request.probe().needsFewReads();
         long nowMs = loop.elapsedMs();
         if (reads.isEmpty()) {
             ready.accept(request);
-        } else if (reads.size() == 1 && readsAreQuick) {
+        } else if (few && readsAreQuick) {
             reads.getFirst().run();
             readsAreQuick = loop.elapsedMs() - nowMs <= QUICK_MS;
             finish(request);
-        } else if (waitingBytes >= (reads.size() == 1 ? MAX_WAITING_BYTES : MAX_WAITING_BYTES / 2)) {
+        } else if (waitingBytes >= (few ? MAX_WAITING_BYTES : MAX_WAITING_BYTES / 2)) {
             overloaded.accept(request);
         } else {
             Waiting one = new Waiting(request, reads, nowMs);
             waiting.add(one);
             waitingBytes += request.bytes();
-            (reads.size() == 1 ? needFew : needMany).add(one);
+            (few ? needFew : needMany).add(one);
             beginReads();
         }
     }
@@ -153,7 +154,7 @@ final class AttemptLookups {
             return;
         }
         threads--;
-        if (one.reads.size() == 1) {
+        if (one.request.probe().needsFewReads()) {
             readsAreQuick = tookMs <= QUICK_MS;
         }
         beginReads();

@@ -18,7 +18,7 @@ final class AttemptStatuses implements IntPredicate {
 
     void judge(AttemptColumns rows, int[] duplicates, long stampMs, Tally tally) {
         for (int row = 0; row < rows.size(); row++) {
-            ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), stampMs);
+            ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), rows.isBackfilled(row), stampMs);
             run[row] = validity.code();
             tally.invalid += validity == ItemStatus.ACCEPTED ? 0 : 1;
         }

@@ -12,6 +12,7 @@ import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
@@ -115,13 +116,19 @@ final class ClickMachine implements ShardState {
             List<IdIndex.Probe> probes,
             List<Writes.VerdictGroup> groups,
             Map<String, FiledClick> filed,
+            Map<String, Lineages.Read> lineages,
             long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
         IdIndex.Lookup lookup = ids.lookUp(attempts.get(), probes, stampMs);
+        Repeats repeats = lookup.repeats();
         List<Writes.Found> clicks = groups.isEmpty()
                 ? List.of()
                 : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, ids, attempts);
-        return new IdDecisions(position, ids.openSegment(), stampMs, lookup.repeats(), clicks);
+        if (!groups.isEmpty()) {
+            clicks = new BackfilledVoids(ids.history(), lineages, stampMs)
+                    .correct(clicks, groups, attempts.get(), repeats.duplicates());
+        }
+        return new IdDecisions(position, ids.openSegment(), stampMs, repeats, clicks);
     }
 
     Writes.Outcome apply(Writes writes, Supplier<AttemptRows> attempts) {
@@ -145,7 +152,8 @@ final class ClickMachine implements ShardState {
         batchesEnded = 0;
         IdDecisions findings = writes.findings();
         if (!holdsNow(findings)) {
-            findings = lookUp(attempts, List.of(ids.probe(attempts.get())), writes.verdicts(), Map.of(), stampMs());
+            findings = lookUp(
+                    attempts, List.of(ids.probe(attempts.get())), writes.verdicts(), Map.of(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
         digests.addAttempts(writes.digest(), attempts, entryPosition, attemptStatuses.length, stampMs());
@@ -292,7 +300,7 @@ final class ClickMachine implements ShardState {
             Moment first = new Moment(takePositions(rows.size()), stampMs());
             statuses.judge(rows, duplicates, stampMs(), tally);
             changes.clicked(rows, statuses);
-            verdicts.addAttempts(rows, statuses::of, first);
+            verdicts.addAttempts(rows, statuses::of, first, ids);
         });
         return statuses.all();
     }

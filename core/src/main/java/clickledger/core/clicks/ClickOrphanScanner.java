@@ -210,7 +210,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         /** What was rejected must not count at a later stamp. */
         @Override
         public void attempt(long position, long stampMs, AttemptRows row) {
-            if (ClickRules.validity(row.eventTimeMs(), stampMs) == ItemStatus.ACCEPTED) {
+            if (ClickRules.validity(row.eventTimeMs(), row.backfill() != null, stampMs) == ItemStatus.ACCEPTED) {
                 stampsMs[attempts.size()] = stampMs;
                 attempts.add(row.toAttempt());
                 endIfFull();

@@ -253,6 +253,7 @@ public final class ClickShard implements Replica {
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case Search.SelectAttempts listing ->
                 Objects.requireNonNull(searches.handle(listing.within(share.listingBytes() / TURNS.running())));
+            case PreviewBackfill preview -> preview.answer(context, state.machine, state.ids);
             case ReadStory read -> stories.read(read);
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);

@@ -12,7 +12,6 @@ import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -133,7 +132,7 @@ final class EntryVoids {
         while (entryAttempts.next()) {
             Attempt attempt = entryAttempts.toAttempt();
             NewAttempts ofId = newAttempts.get(attempt.clickId());
-            if (ofId != null && ClickRules.validity(attempt.eventTimeMs(), stampMs) == ItemStatus.ACCEPTED) {
+            if (ofId != null && attempt.validityAt(stampMs) == ItemStatus.ACCEPTED) {
                 ofId.span = ofId.span.with(attempt.eventTimeMs(), stampMs);
             }
         }

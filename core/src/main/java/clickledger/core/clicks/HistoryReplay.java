@@ -66,7 +66,7 @@ final class HistoryReplay implements SegmentReplay.Listener {
     public void attempts(AttemptColumns rows, int[] duplicates, long position, long stampMs) {
         statuses.start();
         statuses.judge(rows, duplicates, stampMs, unread);
-        verdicts.addAttempts(rows, statuses::of, new Moment(position, stampMs));
+        verdicts.addAttempts(rows, statuses::of, new Moment(position, stampMs), ids);
     }
 
     @Override
@@ -75,9 +75,12 @@ final class HistoryReplay implements SegmentReplay.Listener {
         List<Verdict> given = rows.stream().map(VerdictRow::verdict).toList();
         VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish(ids.history());
         Writes.VerdictGroup group = new Writes.VerdictGroup(given, stampMs, Writes.Found.of(found.candidates()));
+        AttemptRows none = new AttemptRows(new byte[0]);
+        List<Writes.Found> byStamps =
+                new EntryVoids(id -> ids.find(id, stampMs), stampMs).find(List.of(group), ids, () -> none);
         List<List<Candidate>> candidates = Writes.Found.byIndex(
-                new EntryVoids(id -> ids.find(id, stampMs), stampMs)
-                        .find(List.of(group), ids, () -> new AttemptRows(new byte[0])),
+                new BackfilledVoids(ids.history(), Map.of(), stampMs)
+                        .correct(byStamps, List.of(group), none, new int[0]),
                 given.size());
         for (int i = 0; i < given.size(); i++) {
             verdicts.add(given.get(i), new Moment(rows.get(i).position(), stampMs), candidates.get(i));

@@ -112,6 +112,12 @@ final class Leader {
     }
 
     CompletableFuture<Stored> store(StoreAttempts request) {
+        // A gateway may hear first that the upgrade is finished, and the older entry has no place for a backfill's
+        // name.
+        if (isLeading() && !context.allows(FormatGate.BACKFILL) && new AttemptRows(request.rows()).hasBackfilled()) {
+            return CompletableFuture.failedFuture(new Refusal(
+                    Refusal.Code.UNAVAILABLE, context.shard() + " has yet to hear that the upgrade is finished"));
+        }
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         if (admits(attemptBacklog, request.count(), () -> ownIds.include(new AttemptRows(request.rows())), answer)) {
             requireNonNull(attemptLookups).add(request, answer);
@@ -281,7 +287,8 @@ final class Leader {
                                 throw ownIds.refusal();
                             }
                             CompletableFuture<Stored> stored = new CompletableFuture<>();
-                            enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
+                            enqueue(new Pending.Verdicts(
+                                    screen.group(), found.filed(), found.lineages(), bytes, stored));
                             return stored;
                         })
                         .exceptionally(failure -> {

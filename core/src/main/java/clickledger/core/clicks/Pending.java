@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.replica.Done;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,11 @@ sealed interface Pending {
             implements Pending {}
 
     record Verdicts(
-            Writes.VerdictGroup group, Map<String, FiledClick> filed, int bytes, CompletableFuture<Stored> answer)
+            Writes.VerdictGroup group,
+            Map<String, FiledClick> filed,
+            Map<String, Lineages.Read> lineages,
+            int bytes,
+            CompletableFuture<Stored> answer)
             implements Pending {}
 
     record Advance(long nowMs, CompletableFuture<Done> answer) implements Pending {

@@ -4,6 +4,7 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.AttemptRows;
@@ -223,6 +224,7 @@ final class Proposer {
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         List<IdIndex.Probe> probes = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
+        Map<String, Lineages.Read> lineages = new HashMap<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         EntryDigest digest = EntryDigest.NONE;
@@ -242,6 +244,7 @@ final class Proposer {
                 case Pending.Verdicts some -> {
                     verdicts.add(some.group());
                     filed.putAll(some.filed());
+                    lineages.putAll(some.lineages());
                 }
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
@@ -250,7 +253,12 @@ final class Proposer {
             }
         }
         IdDecisions findings = machine.lookUp(
-                () -> new AttemptRows(attempts.array(), 0, attempts.size()), probes, verdicts, filed, stampMs);
+                () -> new AttemptRows(attempts.array(), 0, attempts.size()),
+                probes,
+                verdicts,
+                filed,
+                lineages,
+                stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         return ClickEntry.encode(

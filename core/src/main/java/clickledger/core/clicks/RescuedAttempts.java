@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.VarintRows;
@@ -11,19 +12,26 @@ import java.util.List;
 /**
  * Stores valid attempts that a replica had to drop. One that is left out is answered as a duplicate.
  *
- * @param rows as {@link VarintRows}
+ * @param rows as {@link VarintRows}, or {@code asColumns} if any is backfilled
  * @param stampsMs the stamp that each had
  * @param committed whether they are known to have been committed. If not, they may have been
  */
 @Format(value = "click.rescued-attempts", since = 2)
-public record RescuedAttempts(byte[] rows, long[] stampsMs, boolean committed) implements Request<Stored> {
+public record RescuedAttempts(
+        byte[] rows,
+        long[] stampsMs,
+        boolean committed,
+        @Since(3) boolean asColumns) implements Request<Stored> {
     public static RescuedAttempts of(List<Attempt> attempts, long[] stampsMs, boolean committed) {
-        return new RescuedAttempts(VarintRows.of(new AttemptRows(AttemptRows.pack(attempts))), stampsMs, committed);
+        byte[] columns = AttemptRows.pack(attempts);
+        boolean asColumns = attempts.stream().anyMatch(attempt -> attempt.backfill() != null);
+        return new RescuedAttempts(
+                asColumns ? columns : VarintRows.of(new AttemptRows(columns)), stampsMs, committed, asColumns);
     }
 
     public List<Attempt> toAttempts() {
         List<Attempt> attempts = new ArrayList<>();
-        for (AttemptRows row = new AttemptRows(VarintRows.toBlocks(rows, 0)); row.next(); ) {
+        for (AttemptRows row = new AttemptRows(asColumns ? rows : VarintRows.toBlocks(rows, 0)); row.next(); ) {
             attempts.add(row.toAttempt());
         }
         return attempts;

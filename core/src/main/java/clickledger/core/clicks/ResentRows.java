@@ -92,7 +92,11 @@ final class ResentRows {
                     Map<Integer, Nearest> seekers = new HashMap<>();
                     for (int place = 0; place < attempts.size(); place++) {
                         long stampMs = request.stampsMs()[place];
-                        seekers.put(place, new Nearest(attempts.get(place).clickId(), stampMs, stampMs + HORIZON_MS));
+                        // A backfilled row is judged by its event time, whatever its stamp.
+                        if (attempts.get(place).backfill() == null) {
+                            seekers.put(
+                                    place, new Nearest(attempts.get(place).clickId(), stampMs, stampMs + HORIZON_MS));
+                        }
                     }
                     return seekers;
                 })

@@ -13,9 +13,11 @@ import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
 import clickledger.core.model.AttemptRows;
@@ -30,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -65,8 +68,13 @@ final class VoidLookups {
      *
      * @param candidates for each verdict
      * @param filed spares the lookup of the entry its reads. It is not logged
+     * @param lineages likewise
      */
-    record Result(long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed) {}
+    record Result(
+            long stampMs,
+            List<List<Candidate>> candidates,
+            Map<String, FiledClick> filed,
+            Map<String, Lineages.Read> lineages) {}
 
     /**
      * The quick part of the lookup. The future completes on the loop, where the index reads what the reads ahead could
@@ -84,10 +92,15 @@ final class VoidLookups {
         CompletableFuture<Map<String, FiledClick>> read = reads == null
                 ? CompletableFuture.completedFuture(Map.of())
                 : readTurns.run(verdicts.getFirst().author(), () -> loop.blocking(reads::get));
-        return read.thenApply(filed -> {
+        return read.thenCompose(filed -> {
             Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
             begun.questions.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
-            return begun;
+            IdHistory history = ids.history();
+            return !verdicts.isEmpty() && history.hasBackfillSince(nowMs - IdIndex.HISTORY_MS)
+                    ? readTurns.run(
+                            verdicts.getFirst().author(),
+                            () -> loop.blocking(() -> begun.withBackfills(verdicts, history)))
+                    : CompletableFuture.completedFuture(begun);
         });
     }
 
@@ -113,6 +126,8 @@ final class VoidLookups {
         private final long nowMs;
         private final List<List<Candidate>> candidates;
         private final Map<Integer, Question> questions = new LinkedHashMap<>();
+
+        private Map<String, Lineages.Read> lineages = Map.of();
 
         Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
             this.filed = filed;
@@ -152,6 +167,36 @@ final class VoidLookups {
             }
         }
 
+        /** Takes the voids of backfilled ids out of the search, and reads what {@link BackfilledVoids} needs. Off the loop. */
+        private Search withBackfills(List<Verdict> verdicts, IdHistory history) {
+            Function<Question, IdHistory.ClickKey> keyOf = asked -> new IdHistory.ClickKey(
+                    asked.target().clickId(), asked.target().eventTimeMs());
+            Map<IdHistory.ClickKey, StoredAttempt> exact = history.backfilledClicks(
+                    questions.values().stream().map(keyOf).toList());
+            List<Verdict> open = new ArrayList<>();
+            for (int place = 0; place < verdicts.size(); place++) {
+                Verdict verdict = verdicts.get(place);
+                Question asked = questions.get(place);
+                StoredAttempt click = asked == null ? null : exact.get(keyOf.apply(asked));
+                if (click != null && BackfilledVoids.isExact(verdict, Charge.of(click.attempt()), nowMs + FRESH_MS)) {
+                    candidates.set(place, List.of(new Candidate(Charge.of(click.attempt()), 0)));
+                    questions.remove(place);
+                } else if (verdict.action() == Verdict.Action.VOID
+                        && candidates.get(place).stream()
+                                .noneMatch(one -> BackfilledVoids.isExact(verdict, one.click(), nowMs))) {
+                    open.add(verdict);
+                }
+            }
+            lineages = Lineages.readAhead(history, Lineages.neededBy(open, nowMs));
+            questions
+                    .values()
+                    .removeIf(
+                            asked -> requireNonNull(lineages.get(asked.target().clickId()))
+                                            .attempts()
+                                    != null);
+            return this;
+        }
+
         /** The rest, on this thread. */
         Result finish(IdHistory history) {
             List<Target> targets =
@@ -168,7 +213,8 @@ final class VoidLookups {
             questions
                     .keySet()
                     .forEach(place -> candidates.set(place, next.next().candidates()));
-            return new Result(answers.stream().mapToLong(Answer::stampMs).min().orElse(nowMs), candidates, filed);
+            return new Result(
+                    answers.stream().mapToLong(Answer::stampMs).min().orElse(nowMs), candidates, filed, lineages);
         }
     }
 }

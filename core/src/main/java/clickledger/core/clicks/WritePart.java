@@ -110,7 +110,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                 && Refusal.of(answer.exceptionNow()).code() != Refusal.Code.UNKNOWN;
     }
 
-    private static List<Attempt> attempts(byte[] packed) {
+    static List<Attempt> attempts(byte[] packed) {
         List<Attempt> attempts = new ArrayList<>();
         for (AttemptRows row = new AttemptRows(packed); row.next(); ) {
             attempts.add(row.toAttempt());

@@ -11,6 +11,8 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Lineage;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.VoidStates;
@@ -170,8 +172,11 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     /** The one that a void with this time would name, whatever its age. */
     private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, IdHistory history, long nowMs) {
         NearClicks.Target target = new NearClicks.Target(clickId, timeMs, null, 0, nowMs);
+        Lineage lineage = Lineages.read(history, Map.of(clickId, 0L)).get(clickId);
         List<Charge> nearest = Candidate.nearest(
-                NearClicks.find(history, List.of(target), nowMs).getOrDefault(target, List.of()));
+                lineage != null
+                        ? lineage.candidates(timeMs, nowMs)
+                        : NearClicks.find(history, List.of(target), nowMs).getOrDefault(target, List.of()));
         if (nearest.size() > 1) {
             throw new Refusal(Refusal.Code.CONFLICT, "two clicks with this click_id are equally near that event_time");
         }
@@ -193,7 +198,7 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     private static ClickStory.StoredAttempt withStatus(StoredAttempt stored) {
         ItemStatus status = stored.decision() == Decision.DUPLICATE
                 ? ItemStatus.DUPLICATE
-                : ClickRules.validity(stored.attempt().eventTimeMs(), stored.stampMs());
+                : stored.attempt().validityAt(stored.stampMs());
         return new ClickStory.StoredAttempt(stored.attempt(), stored.stampMs(), stored.position(), status);
     }
 }

@@ -197,10 +197,7 @@ final class Review {
     }
 
     private boolean isWanted(Attempt click) {
-        return filter.matchesAdvertiser(click.advertiserId())
-                && filter.matchesAd(click.adId())
-                && (filter.source() == null || filter.source().equals(click.source()))
-                && (offenders == null || offenders.contains(BurstKey.of(click)));
+        return filter.matches(click) && (offenders == null || offenders.contains(BurstKey.of(click)));
     }
 
     private int rowsAShard() {

@@ -22,16 +22,21 @@ public final class RuleRewind {
 
     /** The rules and retractions of the {@code later} state of a {@link RuleTable}, with the {@code earlier} progress. */
     public static byte[] between(byte[] earlier, byte[] later, ClusterSpec spec) {
-        List<Stored> before = Wire.decode(earlier, Saved.class).rules();
+        Saved earliest = Wire.decode(earlier, Saved.class);
+        List<Stored> before = earliest.rules();
         List<Stored> rewound = new ArrayList<>();
         Saved latest = Wire.decode(later, Saved.class);
         for (Stored now : latest.rules()) {
             Stored then = rewound.size() < before.size()
                     ? before.get(rewound.size())
                     : Stored.created(now.key(), now.rule(), spec.initialMap());
+            RuleTable.Backfilling since = latest.backfilling();
+            if (since != null && !since.equals(earliest.backfilling())) {
+                then = then.expecting(since);
+            }
             rewound.add(rewind(now, then, spec.calendar()));
         }
-        return Wire.encode(new Saved(rewound, latest.answers()));
+        return Wire.encode(new Saved(rewound, latest.answers(), latest.backfilling()));
     }
 
     private static Stored rewind(Stored now, Stored then, BillingCalendar calendar) {

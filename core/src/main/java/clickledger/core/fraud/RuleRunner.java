@@ -225,7 +225,12 @@ final class RuleRunner {
 
     private CompletableFuture<Long> findMore(Stored stored) {
         Sweep running = sweep == null
-                ? new Sweep(logs, seat, stored.rule().terms(), stored.work().pass())
+                ? new Sweep(
+                        logs,
+                        seat,
+                        stored.rule().terms(),
+                        stored.work().pass(),
+                        fromMs -> table.maxAgeMs(stored.rule().terms(), fromMs))
                 : sweep;
         sweep = running;
         return running.step(table.rowsAStep())
@@ -257,7 +262,8 @@ final class RuleRunner {
         // While clicks keep coming every pass finds some, but the voids of the one before are stored.
         long throughMs = checked ? pass.endMs() : pass.fromMs();
         boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
-                >= stored.rule().terms().counted().toEventMs();
+                        >= stored.rule().terms().counted().toEventMs()
+                && !table.mayMeetBackfill(stored.rule().terms(), pass.endMs());
         Outcome outcome = new Outcome(
                 throughMs == 0 ? before.state() : checked && over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),

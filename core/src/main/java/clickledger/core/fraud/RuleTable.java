@@ -62,12 +62,28 @@ public final class RuleTable implements Concern {
     @Format(value = "rules.log.adopted", since = 2)
     record Adopted(long id) implements Entry {}
 
+    /** Backfilled clicks that the filter matches may be stored until {@code untilMs}. The rules that overlap it watch so long. */
+    @Format(value = "rules.log.backfilling", since = 3)
+    record Backfilling(ClickFilter clicks, long untilMs) implements Entry {}
+
     record Stored(
             String key, Rule rule, Work work, @Since(1) Review.@Nullable Asked review) {
         /** A rule that has failed or is retracted gives no more voids. */
         Review.@Nullable Asked dueReview() {
             boolean stands = rule.isVoiding() || rule.outcome().state() == State.DONE;
             return stands && review != null && review.times() > work.reviewed() ? review : null;
+        }
+
+        /** A rule that is done watches again if it may match the backfill's clicks. */
+        boolean isWokenBy(Backfilling backfill) {
+            return rule.outcome().state() == State.DONE
+                    && rule.terms().counted().overlaps(backfill.clicks());
+        }
+
+        Stored expecting(Backfilling backfill) {
+            return isWokenBy(backfill)
+                    ? new Stored(key, rule.with(rule.outcome().in(State.WATCHING, null)), work.next(), review)
+                    : this;
         }
 
         boolean isBusy() {
@@ -88,9 +104,15 @@ public final class RuleTable implements Concern {
     }
 
     @Format("rules.checkpoint")
-    record Saved(List<Stored> rules, @Since(2) @Nullable List<AnsweredKeys.Answer> answers) {}
+    record Saved(
+            List<Stored> rules,
+            @Since(2) @Nullable List<AnsweredKeys.Answer> answers,
+            @Since(3) @Nullable Backfilling backfilling) {}
 
     private static final int MAX_RULES = 100_000;
+
+    /** Far longer than a request takes from its announcement to its click shards' logs. */
+    private static final long BACKFILL_LEASE_MS = 600_000;
 
     /** Each reads every new click, and each with a limit keeps counts in the leader's memory. */
     private static final int MAX_VOIDING = 32;
@@ -114,6 +136,9 @@ public final class RuleTable implements Concern {
     private final Set<Long> reviewing = new HashSet<>();
     private boolean leading;
 
+    /** Covers all backfills that may be under way. */
+    private @Nullable Backfilling backfilling;
+
     public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock, long heapBytes) {
         this.control = control;
         this.clock = clock;
@@ -123,6 +148,7 @@ public final class RuleTable implements Concern {
         if (saved != null) {
             Saved state = Wire.decode(saved, Saved.class);
             rules.addAll(state.rules());
+            backfilling = state.backfilling();
             if (state.answers() != null) {
                 state.answers().forEach(answered::note);
             }
@@ -139,6 +165,7 @@ public final class RuleTable implements Concern {
                 case Mended mended -> askForReviews(mended.period());
                 case Adopted adopted -> adopt(stored(adopted.id()));
                 case Stepped stepped -> step(stepped);
+                case Backfilling announced -> expect(announced);
             };
         } catch (Refusal refusal) {
             return refusal;
@@ -147,7 +174,7 @@ public final class RuleTable implements Concern {
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(rules, answered.saved()));
+        return Wire.encode(new Saved(rules, answered.saved(), backfilling));
     }
 
     @Override
@@ -159,6 +186,8 @@ public final class RuleTable implements Concern {
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
+            case RuleRequests.ExpectBackfill(ClickFilter clicks) ->
+                control.read(() -> announcement(clicks, clock.nowMsOrRefuse())).thenCompose(control::propose);
             case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
@@ -291,8 +320,10 @@ public final class RuleTable implements Concern {
     }
 
     private void requireRoom(RuleTerms terms) {
-        List<Rule> voiding =
-                rules.stream().map(Stored::rule).filter(Rule::isVoiding).toList();
+        List<Rule> voiding = rules.stream()
+                .map(Stored::rule)
+                .filter(rule -> rule.isVoiding() && !watchesAgain(rule))
+                .toList();
         long withLimit = voiding.stream()
                 .filter(rule -> rule.terms().maxClicksPerMinute() != null)
                 .count();
@@ -350,7 +381,78 @@ public final class RuleTable implements Concern {
         if (entry.work().step() != stored.work().step() + 1) {
             throw new Refusal(Refusal.Code.CONFLICT, "the rule has changed meanwhile");
         }
-        return replace(stored.rule().with(entry.outcome()), entry.work());
+        Outcome outcome = entry.outcome();
+        if (outcome.state() == State.DONE
+                && mayMeetBackfill(stored.rule().terms(), entry.work().pass().endMs())) {
+            outcome = outcome.in(State.WATCHING, null);
+        }
+        return replace(stored.rule().with(outcome), entry.work());
+    }
+
+    /** Whether a backfilled click that bears on the terms may be stamped at or after this time. */
+    boolean mayMeetBackfill(RuleTerms terms, long stampMs) {
+        return backfilling != null
+                && stampMs <= backfilling.untilMs()
+                && terms.counted().overlaps(backfilling.clicks());
+    }
+
+    /** How much older than its stamp such a click may be, from this stamp on. */
+    long maxAgeMs(RuleTerms terms, long stampMs) {
+        return mayMeetBackfill(terms, stampMs) ? ClickRules.MAX_BACKFILL_AGE_MS : ClickRules.MAX_AGE_MS;
+    }
+
+    private static Backfilling announcement(ClickFilter clicks, long nowMs) {
+        return new Backfilling(
+                clicks.within(nowMs - ClickRules.MAX_BACKFILL_AGE_MS - BACKFILL_LEASE_MS, nowMs + BACKFILL_LEASE_MS),
+                nowMs + BACKFILL_LEASE_MS);
+    }
+
+    private RuleRequests.Expected expect(Backfilling next) {
+        // A rule that lags may have yet to pass an earlier backfill, whose times are then kept.
+        boolean lags = rules.stream()
+                .anyMatch(stored -> stored.rule().isVoiding()
+                        && mayMeetBackfill(
+                                stored.rule().terms(), stored.work().pass().fromMs()));
+        Backfilling last =
+                backfilling != null && (lags || next.untilMs() - backfilling.untilMs() < BillingCalendar.DAY_MS)
+                        ? backfilling
+                        : next;
+        backfilling = new Backfilling(
+                new ClickFilter(
+                        null,
+                        null,
+                        null,
+                        Math.min(last.clicks().fromEventMs(), next.clicks().fromEventMs()),
+                        Math.max(last.clicks().toEventMs(), next.clicks().toEventMs())),
+                Math.max(last.untilMs(), next.untilMs()));
+        rules.stream()
+                .filter(stored -> stored.isWokenBy(next))
+                .toList()
+                .forEach(stored -> replace(stored.expecting(next)));
+        return new RuleRequests.Expected(next.untilMs());
+    }
+
+    /** Whether it would be done but for a backfill. It takes no new rule's place. */
+    private boolean watchesAgain(Rule rule) {
+        Long throughMs = rule.outcome().checkedThroughMs();
+        return backfilling != null
+                && rule.outcome().state() == State.WATCHING
+                && throughMs != null
+                && throughMs - ClickRules.MAX_AGE_MS >= rule.terms().counted().toEventMs();
+    }
+
+    /** A backfill may reach any number of rules that were done, so they take turns. */
+    private boolean waitsForItsTurn(Rule rule) {
+        if (!watchesAgain(rule)) {
+            return false;
+        }
+        List<Rule> running = runners.keySet().stream()
+                .map(id -> stored(id).rule())
+                .filter(this::watchesAgain)
+                .toList();
+        return running.size() >= MAX_VOIDING
+                || (rule.terms().maxClicksPerMinute() != null
+                        && running.stream().anyMatch(other -> other.terms().maxClicksPerMinute() != null));
     }
 
     private Rule replace(Rule rule, Work work) {
@@ -366,8 +468,10 @@ public final class RuleTable implements Concern {
 
     private Done askForReviews(int period) {
         BillingCalendar calendar = control.replica().spec().calendar();
+        boolean backfilled = backfilling != null && backfilling.untilMs() >= calendar.cutMs(period - 1);
         // One late click can decide a whole minute's burst.
-        long fromMs = ClickRules.windowStartMs(calendar.cutMs(period - 1) - ClickRules.MAX_AGE_MS);
+        long fromMs = ClickRules.windowStartMs(
+                calendar.cutMs(period - 1) - (backfilled ? ClickRules.MAX_BACKFILL_AGE_MS : ClickRules.MAX_AGE_MS));
         for (Stored stored : List.copyOf(rules)) {
             ClickFilter filter = stored.rule().terms().counted();
             if (filter.toEventMs() > Math.min(fromMs, calendar.startMs(period))
@@ -385,7 +489,10 @@ public final class RuleTable implements Concern {
                 rule.isVoiding() || rule.outcome().state() == State.RETRACTING || stored.dueReview() != null;
         if (!unfinished && runners.containsKey(rule.id())) {
             runners.remove(rule.id()).stop();
-        } else if (unfinished && leading) {
+            if (backfilling != null) {
+                rules.stream().filter(other -> watchesAgain(other.rule())).forEach(this::runIfUnfinished);
+            }
+        } else if (unfinished && leading && !waitsForItsTurn(rule)) {
             runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id, room, turns));
         }
     }

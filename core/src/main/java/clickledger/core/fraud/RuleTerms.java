@@ -32,7 +32,8 @@ public record RuleTerms(
                         filter.adId(),
                         filter.source(),
                         ClickRules.windowStartMs(filter.fromEventMs()),
-                        ClickRules.windowStartMs(filter.toEventMs() - 1) + ClickRules.WINDOW_MS);
+                        ClickRules.windowStartMs(filter.toEventMs() - 1) + ClickRules.WINDOW_MS,
+                        filter.backfill());
     }
 
     void requireWithinReach(long nowMs) {

@@ -13,6 +13,7 @@ import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class Sweep {
     private final ClickLogs logs;
     private final BurstRoom.Seat seat;
     private final RuleTerms terms;
+    private final LongUnaryOperator maxAgeMsFrom;
 
     /** The bursts over the limit that have clicks in this pass, and whether they have earlier clicks left to void. */
     private Map<BurstKey, Boolean> offenders = Map.of();
@@ -44,7 +46,8 @@ final class Sweep {
     private ClickFilter filter;
     private int @Nullable [] buckets;
 
-    Sweep(ClickLogs logs, BurstRoom.Seat seat, RuleTerms terms, Pass pass) {
+    Sweep(ClickLogs logs, BurstRoom.Seat seat, RuleTerms terms, Pass pass, LongUnaryOperator maxAgeMsFrom) {
+        this.maxAgeMsFrom = maxAgeMsFrom;
         this.logs = logs;
         this.seat = seat;
         this.terms = terms;
@@ -119,16 +122,18 @@ final class Sweep {
     }
 
     private CompletableFuture<Void> prepare(long nowMs) {
-        // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
-        long oldestMs =
-                ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, nowMs - VOID_REACH_MS));
+        // A click that arrives in this pass is only so much older than its start. Bursts count whole or not at all.
+        long oldestMs = ClickRules.windowStartMs(
+                Math.max(pass.fromMs() - maxAgeMsFrom.applyAsLong(pass.fromMs()), nowMs - VOID_REACH_MS));
         prepared = true;
         filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
         Integer limit = terms.maxClicksPerMinute();
         if (limit == null) {
             return completedFuture(null);
         }
-        if (counter == null || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
+        if (counter == null
+                || filter.fromEventMs() < counterFromMs
+                || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
             counter = seat.lastingCounter(logs, limit);
             counterFromMs = filter.fromEventMs();
         }

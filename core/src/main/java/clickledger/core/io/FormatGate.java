@@ -39,6 +39,9 @@ public enum FormatGate {
     /** New archive files may have dictionaries of ads and advertisers. */
     ARCHIVE_FORMAT_4(3),
 
+    /** Backfilled attempts, their preview, and rules on a backfill's name. */
+    BACKFILL(3),
+
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */
     SPEND(3),

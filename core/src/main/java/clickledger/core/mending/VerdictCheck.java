@@ -3,6 +3,7 @@ package clickledger.core.mending;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.ids.DecidedSegment;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.model.ClickRules;
@@ -31,6 +32,7 @@ final class VerdictCheck {
     private final CheckSteps steps;
     private final VerdictPages pages;
     private final HistoryMender mender;
+    private final long firstStampMs;
     private final long firstPosition;
     private final long cutPosition;
     private VoidsDigest digest = VoidsDigest.ZERO;
@@ -41,7 +43,11 @@ final class VerdictCheck {
         steps = new CheckSteps(context.loop());
         pages = new VerdictPages(shard, steps);
         mender = new HistoryMender(context, shard, billed);
-        List<DecidedSegment> segments = shard.segments(billed.firstStampMs() - ClickRules.VOID_WAIT_MS, billed.cutMs());
+        boolean backfills = shard.segments(billed.firstStampMs(), billed.cutMs()).stream()
+                .anyMatch(segment -> segment.info().backfilled() != null);
+        long waitMs = backfills ? ClickRules.BACKFILL_WAIT_MS : ClickRules.VOID_WAIT_MS;
+        firstStampMs = billed.firstStampMs() - waitMs;
+        List<DecidedSegment> segments = shard.segments(firstStampMs, billed.cutMs());
         firstPosition = segments.isEmpty() ? 0 : segments.getFirst().info().firstPosition();
         cutPosition = segments.isEmpty() ? 0 : segments.getLast().info().endPosition();
     }
@@ -56,7 +62,12 @@ final class VerdictCheck {
                 .thenCompose(agrees -> agrees ? mendUnseen() : mend(Rejudging::suspects, recounted))
                 .thenCompose(agrees ->
                         agrees || !digest.isWhole() ? completedFuture(true) : mend((_, rows) -> idsOf(rows), recounted))
-                .thenApply(agrees -> agrees || !mender.judgedAll());
+                .thenApply(agrees -> agrees || !mender.judgedAll() || lacksVerdicts());
+    }
+
+    /** If the check is weeks late, a void that waited for one of the period's backfills may have left the index. */
+    private boolean lacksVerdicts() {
+        return firstStampMs < shard.stampMs() - IdIndex.HISTORY_MS;
     }
 
     private CompletableFuture<Boolean> agrees(long recounted) {

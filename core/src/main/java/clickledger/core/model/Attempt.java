@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import clickledger.core.io.Since;
 import org.jspecify.annotations.Nullable;
 
 /** One well-formed delivery of a click. Hot paths use {@link AttemptRows} instead. */
@@ -9,4 +10,20 @@ public record Attempt(
         long adId,
         long eventTimeMs,
         long costMicros,
-        @Nullable String source) {}
+        @Nullable String source,
+        @Since(3) @Nullable String backfill) {
+    /** An ordinary one. */
+    public Attempt(
+            String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros, @Nullable String source) {
+        this(clickId, advertiserId, adId, eventTimeMs, costMicros, source, null);
+    }
+
+    /** The same, as a row of the backfill with this name. */
+    public Attempt backfilledAs(String name) {
+        return new Attempt(clickId, advertiserId, adId, eventTimeMs, costMicros, source, name);
+    }
+
+    public ItemStatus validityAt(long stampMs) {
+        return ClickRules.validity(eventTimeMs, backfill != null, stampMs);
+    }
+}

@@ -5,6 +5,8 @@ import clickledger.core.io.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one block of up to {@value #MAX_ROWS} attempts where it lies. {@link AttemptPacker} writes it, and
@@ -21,6 +23,9 @@ final class AttemptBlock {
     /** In place of the length that all the ids have. */
     static final int VARIED = 0;
 
+    /** Added to the last frame's width if the name of a backfill follows it. */
+    static final int BACKFILLED = 128;
+
     static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final byte[] bytes;
@@ -33,6 +38,7 @@ final class AttemptBlock {
     private int prefixStart;
     private int prefixLength;
     private int idsStart;
+    private @Nullable String backfill;
     private int end;
 
     // How far the ids and the sources have been walked.
@@ -59,6 +65,7 @@ final class AttemptBlock {
             bases[column] = header.readUnsigned();
             widths[column] = header.readByte();
         }
+        backfill = widths[SOURCE_LENGTH] < BACKFILLED ? null : readBackfill(header);
         int at = header.position();
         for (int column = 0; column < COLUMNS; column++) {
             columnStarts[column] = at;
@@ -68,6 +75,18 @@ final class AttemptBlock {
         idsStart = at + prefixLength + suffixBytes;
         end = idsStart + paddedBytes(idBytes);
         idRow = suffixRow = MAX_ROWS;
+    }
+
+    private String readBackfill(ByteReader header) {
+        widths[SOURCE_LENGTH] -= BACKFILLED;
+        int length = (int) header.readUnsigned();
+        header.seek(header.position() + length);
+        return new String(bytes, header.position() - length, length, StandardCharsets.UTF_8);
+    }
+
+    @Nullable
+    String backfill() {
+        return backfill;
     }
 
     static int columnBytes(int rows, int width) {

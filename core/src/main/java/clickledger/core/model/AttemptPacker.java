@@ -8,6 +8,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows.Field;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers attempts, and packs them as the blocks of columns that {@link AttemptRows} reads. It can be used again and again. */
 public final class AttemptPacker {
@@ -27,6 +29,7 @@ public final class AttemptPacker {
     private final long[][] columns;
     private int rows;
     private int idLength;
+    private @Nullable String backfill;
 
     private final long[] bases = new long[COLUMNS];
     private final int[] widths = new int[COLUMNS];
@@ -75,6 +78,10 @@ public final class AttemptPacker {
     }
 
     public void add(Attempt attempt) {
+        if (rows > 0 && !Objects.equals(backfill, attempt.backfill())) {
+            endBlock();
+        }
+        backfill = attempt.backfill();
         byte[] id = ClickIds.pack(attempt.clickId());
         String text = attempt.source();
         byte[] source = text == null ? new byte[0] : text.getBytes(UTF_8);
@@ -96,6 +103,7 @@ public final class AttemptPacker {
         if (rows > 0) {
             endBlock();
         }
+        backfill = null;
         byte[] packed = blocks.toArray();
         blocks.truncate(0);
         return packed;
@@ -114,7 +122,13 @@ public final class AttemptPacker {
         for (int column = 0; column < COLUMNS; column++) {
             measure(column);
             blocks.writeUnsigned(bases[column]);
-            blocks.writeByte(widths[column]);
+            blocks.writeByte(
+                    widths[column] + (column == SOURCE_LENGTH && backfill != null ? AttemptBlock.BACKFILLED : 0));
+        }
+        if (backfill != null) {
+            byte[] name = backfill.getBytes(UTF_8);
+            blocks.writeUnsigned(name.length);
+            blocks.write(name, 0, name.length);
         }
         for (int column = 0; column < COLUMNS; column++) {
             writeColumn(columns[column], bases[column], widths[column]);

@@ -160,9 +160,30 @@ public final class AttemptRows {
         return length[0] == NO_SOURCE ? null : new String(utf8.array(), 0, length[0], UTF_8);
     }
 
+    /** The name of the backfill that all the run's rows belong to, if any. */
+    public @Nullable String backfill() {
+        return block.backfill();
+    }
+
+    /** Whether any of its rows is backfilled. It doesn't move the cursor. */
+    public boolean hasBackfilled() {
+        for (AttemptRows run = again(); run.nextRun(Integer.MAX_VALUE) > 0; ) {
+            if (run.backfill() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public Attempt toAttempt() {
         return new Attempt(
-                ClickIds.unpack(bytes, start()), advertiserId(), adId(), eventTimeMs(), costMicros(), source());
+                ClickIds.unpack(bytes, start()),
+                advertiserId(),
+                adId(),
+                eventTimeMs(),
+                costMicros(),
+                source(),
+                backfill());
     }
 
     /** Gives that field of each of the run's rows, from {@code at} on. */

@@ -1,6 +1,8 @@
 package clickledger.core.sealing;
 
+import clickledger.core.io.Since;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a period's attempts became its billed clicks. Two sums hold:
@@ -15,6 +17,7 @@ import java.math.BigInteger;
  * @param voided the period's own clicks that were void at its cut
  * @param priorPeriodClicks the net of the late clicks, voids and reinstatements that belong to earlier periods
  * @param adjustments how many {@code recount} entries were written to the ledger
+ * @param tooOld those of the invalid attempts that came too late; null before format version 3
  */
 public record Reconciliation(
         long attempts,
@@ -31,4 +34,6 @@ public record Reconciliation(
         BigInteger fastPathCostMicros,
         long adjustments,
         long adjustedClicks,
-        BigInteger adjustedCostMicros) {}
+        BigInteger adjustedCostMicros,
+        @Since(3) @Nullable Long tooOld,
+        @Since(3) @Nullable BigInteger tooOldCostMicros) {}

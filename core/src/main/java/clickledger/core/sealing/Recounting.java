@@ -26,7 +26,7 @@ public final class Recounting {
     @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
-    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source. */
+    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source, and the attempts that were too old. */
     @Format("recount.run")
     public record Recount(
             ShardId shard, int period, @Since(3) boolean withSources) implements Request<Progress> {}
@@ -51,7 +51,8 @@ public final class Recounting {
             long duplicates,
             long conflicts,
             long unmatchedVerdicts,
-            Seal.ArchiveCut archive) {}
+            Seal.ArchiveCut archive,
+            @Since(3) @Nullable Amounts tooOld) {}
 
     /** The recount's side of {@link SumBuckets}. */
     @Format("recount.recount-buckets")

@@ -128,6 +128,9 @@ public final class SealDocument {
                 .put("adjustments", recount.adjustments())
                 .put("adjusted_clicks", recount.adjustedClicks())
                 .put("adjusted_cost_micros", recount.adjustedCostMicros());
+        if (recount.tooOld() != null) {
+            into.put("too_old", recount.tooOld()).put("too_old_cost_micros", recount.tooOldCostMicros());
+        }
     }
 
     private static void writeGaps(ArrayNode into, List<Gap> gaps) {

@@ -13,6 +13,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,9 @@ public final class Seals {
         Amounts fastPath = closed.minus(adjusted);
         long invalid = recounts.stream().mapToLong(Result::invalid).sum();
         long duplicates = recounts.stream().mapToLong(Result::duplicates).sum();
+        Amounts tooOld = recounts.stream().anyMatch(result -> result.tooOld() == null)
+                ? null
+                : sum(recounts, result -> Objects.requireNonNull(result.tooOld()));
         return new Reconciliation(
                 own.clicks() + own.voided() + invalid + duplicates,
                 invalid,
@@ -108,7 +112,9 @@ public final class Seals {
                 fastPath.costMicros(),
                 closes.stream().mapToLong(ClosedPeriod::adjustments).sum(),
                 adjusted.clicks(),
-                adjusted.costMicros());
+                adjusted.costMicros(),
+                tooOld == null ? null : tooOld.clicks(),
+                tooOld == null ? null : tooOld.costMicros());
     }
 
     private static void requireEqual(String what, Amounts invoiced, Amounts recounted) {

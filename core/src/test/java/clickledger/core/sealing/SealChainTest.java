@@ -61,7 +61,7 @@ class SealChainTest {
         List<Seal.LedgerClose> ledgers = IntStream.range(0, SHARDS)
                 .mapToObj(shard -> new Seal.LedgerClose("", 0, ZERO, 0, 10L * period + shard, null, null))
                 .toList();
-        Reconciliation none = new Reconciliation(0, 0, 0, 0, 0, 0, ZERO, 0, ZERO, 0, 0, ZERO, 0, 0, ZERO);
+        Reconciliation none = new Reconciliation(0, 0, 0, 0, 0, 0, ZERO, 0, ZERO, 0, 0, ZERO, 0, 0, ZERO, null, null);
         return new Seal(
                 clusterId,
                 period,

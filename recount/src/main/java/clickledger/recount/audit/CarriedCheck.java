@@ -93,7 +93,7 @@ final class CarriedCheck {
                     .map(file -> export.path(file.name()))
                     .toList();
             if (!paths.isEmpty()) {
-                database.set("rows", tagged(kind, Database.parquet(paths, kind == Kind.VERDICTS)));
+                database.set("rows", tagged(kind, Database.parquet(paths, true)));
                 database.execute("INSERT INTO archived BY NAME FROM ${rows} SEMI JOIN carried USING (position)");
             }
         }
@@ -132,16 +132,20 @@ final class CarriedCheck {
                         && files.put(kind, new SegmentFiles.File(name, sealed.sha256())) == null,
                 name,
                 "is not named like the one file of carried " + kind.label());
-        String columns = columns(kind);
+        database.set("rows", rows(kind));
+        String columns = columns(
+                kind,
+                database.number("SELECT count(*) FROM (DESCRIBE FROM ${rows}) WHERE column_name = 'backfill'") > 0);
         require(
                 ShapeCheck.columns(database, rows(kind))
                         .equals(ShapeCheck.columns(database, "(SELECT " + columns + " FROM " + kind.noRows() + ")")),
                 name,
                 "has other columns than carried rows have");
-        database.set("rows", rows(kind));
         database.set(
                 "required",
-                kind == Kind.ATTEMPTS ? "lambda name: name <> 'source'" : "* EXCLUDE (event_time_ms, advertiser_id)");
+                kind == Kind.ATTEMPTS
+                        ? "lambda name: name NOT IN ('source', 'backfill')"
+                        : "* EXCLUDE (event_time_ms, advertiser_id)");
         require(
                 database.number("SELECT count(*) FROM ${rows}") == sealed.rows()
                         && database.number("SELECT count(*) FROM ${rows} WHERE COLUMNS(${required}) IS NOT NULL")
@@ -164,15 +168,12 @@ final class CarriedCheck {
     /** SQL for the columns that are carried, and the kind. Verdict files of the first rules lack some. */
     private String tagged(Kind kind, String rows) {
         return "(SELECT '%s' AS kind, %s FROM (FROM %s UNION ALL BY NAME %s))"
-                .formatted(kind.label(), columns(kind), rows, kind.noRows());
+                .formatted(kind.label(), columns(kind, true), rows, kind.noRows());
     }
 
     /** Only a seal with sums by source carries that column. */
-    private String columns(Kind kind) {
-        boolean withSources = export.seal().clickShards().get(shard).sources() != null;
-        return kind.judgedColumns().stream()
-                .filter(column -> withSources || !column.equals("source"))
-                .collect(joining(", "));
+    private String columns(Kind kind, boolean withBackfill) {
+        return kind.carriedColumns(export.seal().clickShards().get(shard).sources() != null, withBackfill);
     }
 
     private static NavigableMap<Long, SegmentFiles> byPosition(Collection<SegmentFiles> segments) {

@@ -142,7 +142,9 @@ final class RecountCheck {
                 counts.unmatchedVerdicts(),
                 adjustments,
                 adjustedClicks,
-                adjustedCostMicros);
+                adjustedCostMicros,
+                seal.recount().tooOld() == null ? null : counts.tooOld(),
+                seal.recount().tooOld() == null ? null : counts.tooOldCostMicros());
         if (total.clicks() != seal.clicks()
                 || !total.costMicros().equals(seal.costMicros())
                 || !found.equals(seal.recount())) {

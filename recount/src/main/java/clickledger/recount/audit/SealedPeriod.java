@@ -56,7 +56,9 @@ public record SealedPeriod(
             long unmatchedVerdicts,
             long adjustments,
             long adjustedClicks,
-            BigInteger adjustedCostMicros) {}
+            BigInteger adjustedCostMicros,
+            @Nullable Long tooOld,
+            @Nullable BigInteger tooOldCostMicros) {}
 
     /** The cluster was restored from a backup, and lacks what the old one confirmed from {@code completeThroughMs} on. */
     public record Gap(

@@ -90,7 +90,7 @@ public final class StoryRoutes {
                             .map(Instant::ofEpochMilli)
                             .toList(),
                     voids == null ? null : voids.standing(),
-                    voids == null ? null : voids.waiting(),
+                    voids == null ? null : voids.waitingVoids(read.verdicts()),
                     voids == null ? null : voids.tellsRepeats());
         }
     }
@@ -107,7 +107,8 @@ public final class StoryRoutes {
             Id adId,
             Instant eventTime,
             long costMicros,
-            @Nullable String source) {
+            @Nullable String source,
+            @Nullable String backfill) {
 
         public static StoredAttempt of(ClickStory.StoredAttempt stored) {
             Attempt attempt = stored.attempt();
@@ -119,7 +120,8 @@ public final class StoryRoutes {
                     new Id(attempt.adId()),
                     Instant.ofEpochMilli(attempt.eventTimeMs()),
                     attempt.costMicros(),
-                    attempt.source());
+                    attempt.source(),
+                    attempt.backfill());
         }
     }
 

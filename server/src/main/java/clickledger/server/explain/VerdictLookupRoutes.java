@@ -44,7 +44,7 @@ public record VerdictLookupRoutes(NodeServices node) {
                             .map(stored -> BriefVerdict.of(stored, voids))
                             .toList(),
                     voids.standing(),
-                    voids.waiting(),
+                    voids.waitingVoids(read.verdicts()),
                     voids.tellsRepeats());
         }
     }

@@ -60,6 +60,7 @@ public final class RuleRoutes {
             @Nullable Id advertiserId,
             @Nullable Id adId,
             @Nullable String source,
+            @Nullable String backfill,
             @Nullable Integer maxClicksPerMinute,
             @Nullable String reason,
             @Nullable String publicReason) {
@@ -72,6 +73,7 @@ public final class RuleRoutes {
                     filter.advertiserId() == null ? null : new Id(filter.advertiserId()),
                     filter.adId() == null ? null : new Id(filter.adId()),
                     filter.source(),
+                    filter.backfill(),
                     terms.maxClicksPerMinute(),
                     terms.reason(),
                     terms.publicReason());
@@ -319,7 +321,11 @@ public final class RuleRoutes {
                 .exceptionally(_ -> Map.of());
     }
 
-    private static RuleTerms terms(Call call) {
-        return RuleTermsReader.read(call.json(JsonNode.class));
+    private RuleTerms terms(Call call) {
+        RuleTerms terms = RuleTermsReader.read(call.json(JsonNode.class));
+        if (terms.filter().backfill() != null && !node.allows(FormatGate.BACKFILL)) {
+            throw Problem.conflict("there are no backfills until the upgrade is finished");
+        }
+        return terms;
     }
 }

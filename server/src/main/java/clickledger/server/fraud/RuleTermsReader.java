@@ -16,12 +16,14 @@ final class RuleTermsReader {
     private RuleTermsReader() {}
 
     static RuleTerms read(JsonNode body) {
+        String backfill = text(body, "backfill");
         ClickFilter filter = new ClickFilter(
                 id(body, "advertiser_id"),
                 id(body, "ad_id"),
                 text(body, "source"),
                 time(body, "from"),
-                time(body, "to"));
+                time(body, "to"),
+                backfill == null ? null : Values.backfillName("backfill", backfill));
         Long limit = id(body, "max_clicks_per_minute");
         if (filter.fromEventMs() >= filter.toEventMs()) {
             throw Problem.invalid("from must be before to");
@@ -29,9 +31,9 @@ final class RuleTermsReader {
         if (filter.adId() != null && filter.advertiserId() == null) {
             throw Problem.invalid("ad_id needs advertiser_id, since each advertiser numbers its own ads");
         }
-        if (filter.advertiserId() == null && filter.source() == null && limit == null) {
+        if (filter.advertiserId() == null && filter.source() == null && limit == null && backfill == null) {
             throw Problem.invalid(
-                    "a rule needs source, advertiser_id or max_clicks_per_minute; it would void every click");
+                    "a rule needs backfill, source, advertiser_id or max_clicks_per_minute; it would void every click");
         }
         if (limit != null && limit > MAX_LIMIT) {
             throw Problem.invalid("max_clicks_per_minute must be at most " + MAX_LIMIT);

@@ -188,4 +188,14 @@ public final class Values {
         }
         return value;
     }
+
+    /** The name of a backfill. */
+    public static String backfillName(String field, String text) {
+        if (!text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+            throw Problem.invalid(field
+                    + " must be 1 to 64 letters, digits, dots, dashes or underscores, and start with a letter or digit, not "
+                    + quote(text));
+        }
+        return text;
+    }
 }

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNullElseGet;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,20 @@ final class ClickPart extends Part {
         return message;
     }
 
+    /** Packs it by itself, as rows of a backfill. */
+    List<Attempt> backfilledAs(String name) {
+        List<Attempt> attempts = new ArrayList<>();
+        for (AttemptRows row = new AttemptRows(join(List.of(this)).rows()); row.next(); ) {
+            attempts.add(row.toAttempt().backfilledAs(name));
+        }
+        message = new StoreAttempts(AttemptRows.pack(attempts), attempts.size());
+        return attempts;
+    }
+
+    StoreAttempts message() {
+        return requireNonNull(message);
+    }
+
     /** Takes the click that has that index among the request's. */
     void add(int index, int textBytes) {
         addIndex(index);
@@ -79,8 +95,12 @@ final class ClickPart extends Part {
                     rowsRead += row.nextRun(first + item - rowsRead);
                 }
                 rowsRead += row.nextRun(1);
-                results.add(
-                        ItemResult.untimely(indexOf(item), status, row.eventTimeMs(), stored.stampMs(first + item)));
+                results.add(ItemResult.untimely(
+                        indexOf(item),
+                        status,
+                        row.eventTimeMs(),
+                        row.backfill() != null,
+                        stored.stampMs(first + item)));
             } else if (status == ItemStatus.EARLY) {
                 // An earlier try, whose answer was lost, may have stored it.
                 results.add(ItemResult.retry(

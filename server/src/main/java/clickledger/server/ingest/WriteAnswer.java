@@ -82,7 +82,7 @@ public record WriteAnswer(
                         index,
                         Status.PENDING,
                         Code.UNMATCHED,
-                        "the void names no click, and none that old can still come; check its click_id,"
+                        "the void names no click, and one that old can come only by a backfill; check its click_id,"
                                 + " event_time and advertiser_id");
             }
             return stored(index, status);
@@ -152,14 +152,14 @@ public record WriteAnswer(
             return new ItemResult(index, Status.REJECTED, Code.INVALID, detail);
         }
 
-        static ItemResult untimely(int index, ItemStatus status, long eventTimeMs, long stampMs) {
+        static ItemResult untimely(int index, ItemStatus status, long eventTimeMs, boolean backfilled, long stampMs) {
             String distance = inWords(Duration.ofMillis(Math.abs(stampMs - eventTimeMs)));
             return status == ItemStatus.TOO_OLD
                     ? new ItemResult(
                             index,
                             Status.REJECTED,
                             Code.TOO_OLD,
-                            "event_time is " + distance + " old; the limit is 24 h")
+                            "event_time is " + distance + " old; the limit is " + (backfilled ? "14 days" : "24 h"))
                     : new ItemResult(
                             index,
                             Status.REJECTED,

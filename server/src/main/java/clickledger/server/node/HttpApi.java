@@ -38,6 +38,7 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.OpenApi;
 import clickledger.server.http.Route;
 import clickledger.server.http.Tempo;
+import clickledger.server.ingest.BackfillGateway;
 import clickledger.server.ingest.CreditGateway;
 import clickledger.server.ingest.Gateway;
 import io.netty.handler.ssl.SslContext;
@@ -131,6 +132,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new PeriodRoutes(node).routes());
         routes.addAll(new InvoiceRoutes(node, seals).routes());
         routes.addAll(new BillingRoutes(node, seals).routes());
+        routes.addAll(new BackfillGateway(node).routes());
         routes.addAll(new CreditGateway(node).routes());
         routes.addAll(new CreditRoutes(node).routes());
         routes.addAll(new CountDownloads(node).routes());

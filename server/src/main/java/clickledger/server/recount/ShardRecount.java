@@ -207,7 +207,8 @@ final class ShardRecount implements AutoCloseable {
                                         .mapToLong(PeriodRecount::voidsDigest)
                                         .sum()),
                         births.isEmpty() ? null : births,
-                        files.sources()));
+                        files.sources()),
+                withSources ? new Amounts(counts.tooOld(), 0, counts.tooOldCostMicros()) : null);
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {

@@ -12,7 +12,6 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
@@ -146,7 +145,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             Attempt attempt = rows.toAttempt();
             requireRoute(shard, attempt.clickId());
             attempts.add(attempt);
-            ItemStatus status = ClickRules.validity(attempt.eventTimeMs(), NOW_MS);
+            ItemStatus status = attempt.validityAt(NOW_MS);
             boolean repeat = status == ItemStatus.ACCEPTED && !knownIds.add(attempt.clickId());
             statuses[item++] = (repeat ? ItemStatus.DUPLICATE : status).code();
         }

@@ -43,7 +43,13 @@ class RequestCheckTest {
                                 .detail())
                         .as(tried.getLast())
                         .contains("no query parameter 'stray'");
-                if (!List.of("POST /v1/clicks", "POST /v1/verdicts", "POST /v1/credits", "POST /v1/credits/preview")
+                if (!List.of(
+                                "POST /v1/clicks",
+                                "POST /v1/verdicts",
+                                "POST /v1/credits",
+                                "POST /v1/credits/preview",
+                                "POST /v1/backfill",
+                                "POST /v1/backfill/preview")
                         .contains(tried.getLast())) {
                     assertThat(client.send(method, path, "{\"stray\": 1}".getBytes(UTF_8))
                                     .join()

@@ -12,7 +12,7 @@ class UntimelyClickTest {
 
     @Test
     void aClickAheadOfItsShardIsNotCalledOldByAnotherShardsLaterStamp() {
-        ItemResult result = ItemResult.untimely(0, ItemStatus.IN_FUTURE, EVENT_TIME_MS, EVENT_TIME_MS + 916);
+        ItemResult result = ItemResult.untimely(0, ItemStatus.IN_FUTURE, EVENT_TIME_MS, false, EVENT_TIME_MS + 916);
 
         assertThat(result.code()).isEqualTo(Code.IN_FUTURE);
     }

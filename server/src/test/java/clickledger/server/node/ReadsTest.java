@@ -88,7 +88,8 @@ class ReadsTest {
             ledgers.add(new Seal.LedgerClose("head", 0, BigInteger.ZERO, invoices, number, "root", "evidence"));
             number += invoices;
         }
-        Reconciliation recount = new Reconciliation(50, 2, 6, 3, 1, 0, HUGE, 41, HUGE, 4, 41, HUGE, 5, 0, HUGE);
+        Reconciliation recount =
+                new Reconciliation(50, 2, 6, 3, 1, 0, HUGE, 41, HUGE, 4, 41, HUGE, 5, 0, HUGE, 1L, HUGE);
         Seal seal = new Seal(
                 "test",
                 DAY,

@@ -20,7 +20,8 @@ final class AttemptTable {
             new Column("ad_id", Column.Kind.NUMBER_ID, false),
             Column.integer(Column.EVENT_TIME),
             Column.integer("cost_micros"),
-            new Column("source", Column.Kind.LABEL, true));
+            new Column("source", Column.Kind.LABEL, true),
+            Column.text("backfill").orNull().since(5));
 
     static final int POSITION = 0;
     static final int STAMP = 1;
@@ -30,6 +31,7 @@ final class AttemptTable {
     static final int EVENT_TIME = 5;
     private static final int COST = 6;
     private static final int SOURCE = 7;
+    private static final int BACKFILL = 8;
 
     private AttemptTable() {}
 
@@ -85,6 +87,9 @@ final class AttemptTable {
                 clickIds.addPacked(run.array(), places[row]);
             }
             writeSources(run, rows);
+            for (int row = 0; out.has(BACKFILL) && row < rows; row++) {
+                out.texts(BACKFILL).add(run.backfill());
+            }
             out.endRows(rows);
         }
 
@@ -110,7 +115,8 @@ final class AttemptTable {
                 in.integer(AD, row),
                 in.integer(EVENT_TIME, row),
                 in.integer(COST, row),
-                in.textOrNull(SOURCE, row));
+                in.textOrNull(SOURCE, row),
+                in.textOrNull(BACKFILL, row));
         return new ArchivedRows.Row(in.integer(POSITION, row), in.integer(STAMP, row), attempt);
     }
 
@@ -125,7 +131,8 @@ final class AttemptTable {
     }
 
     static boolean matches(ParquetReader in, int row, ClickFilter filter) {
-        return (filter.adId() == null || filter.matchesAd(in.integer(AD, row)))
+        return (filter.backfill() == null || filter.backfill().equals(in.textOrNull(BACKFILL, row)))
+                && (filter.adId() == null || filter.matchesAd(in.integer(AD, row)))
                 && filter.matchesTime(in.integer(EVENT_TIME, row))
                 && (filter.advertiserId() == null || filter.matchesAdvertiser(in.integer(ADVERTISER, row)))
                 && (filter.source() == null || filter.source().equals(in.textOrNull(SOURCE, row)));

@@ -10,7 +10,8 @@ import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The archive as Parquet files, which docs/internals/archive.md describes. */
@@ -21,7 +22,12 @@ public final class ParquetArchive implements ArchiveFormat {
     public ArchivedSegment write(
             FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
         ParquetLayout ofNewFiles = newest ? ParquetLayout.FORMAT_4 : ParquetLayout.FORMAT_3;
-        for (ParquetLayout layout : listed == null ? List.of(ofNewFiles) : List.of(ParquetLayout.values())) {
+        Set<ParquetLayout> layouts = segment.info().backfilled() != null
+                ? EnumSet.of(ParquetLayout.FORMAT_5)
+                : listed == null
+                        ? EnumSet.of(ofNewFiles)
+                        : EnumSet.range(ParquetLayout.FORMAT_4, ParquetLayout.FORMAT_1);
+        for (ParquetLayout layout : layouts) {
             try (PendingFile attempts = new PendingFile(layout, AttemptTable.NAME, AttemptTable.SCHEMA);
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
                 segment.scan(new Splitter(new AttemptTable.Writer(attempts.writer()), verdicts.writer()));

@@ -7,6 +7,9 @@ import java.util.zip.CRC32;
 
 /** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */
 enum ParquetLayout {
+    /** Only for a segment with backfilled attempts, which have one more column. */
+    FORMAT_5("5", 256, true),
+
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
     FORMAT_4("4", 256, true),
     /** Release 0.3.0, with no dictionaries of numbers. It is written until an upgrade is finished. */
@@ -50,12 +53,12 @@ enum ParquetLayout {
     }
 
     boolean hasUuidPages() {
-        return this == FORMAT_3 || this == FORMAT_4;
+        return this == FORMAT_3 || this == FORMAT_4 || this == FORMAT_5;
     }
 
     boolean hasDictionary(Column column) {
         return column.kind() == Column.Kind.NUMBER_ID
-                ? this == FORMAT_4
+                ? this == FORMAT_4 || this == FORMAT_5
                 : dictionaries && column.kind() == Column.Kind.LABEL;
     }
 

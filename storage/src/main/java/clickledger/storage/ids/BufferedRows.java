@@ -59,6 +59,7 @@ record BufferedRows(
                 && filter.matchesTime(blocks.moveTo(row, attempt).eventTimeMs())
                 && filter.matchesAdvertiser(attempt.advertiserId())
                 && filter.matchesAd(attempt.adId())
+                && (filter.backfill() == null || filter.backfill().equals(attempt.backfill()))
                 && (filter.source() == null || filter.source().equals(attempt.source()));
     }
 

@@ -9,6 +9,8 @@ import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class EntryLookup implements IdIndex.Lookup {
     private AttemptRows entry = new AttemptRows(bytes);
     private final BlockIndex blocks = new BlockIndex();
     private long stampMs;
+    private @Nullable Repeats corrected;
 
     EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
         this.hash = hash;
@@ -50,6 +53,7 @@ final class EntryLookup implements IdIndex.Lookup {
 
     EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
         entry = attempts;
+        corrected = null;
         bytes = attempts.array();
         stampMs = entryStampMs;
         count = 0;
@@ -72,9 +76,23 @@ final class EntryLookup implements IdIndex.Lookup {
         return this;
     }
 
+    /** Call it if the entry or the horizon before it has backfilled attempts. */
+    EntryLookup correctBy(BackfillRepeats backfills, List<IdIndex.Probe> probes) {
+        corrected = backfills.correct(repeats(), entry, probes);
+        BitSet duplicate = new BitSet();
+        Arrays.stream(corrected.duplicates()).forEach(duplicate::set);
+        for (int place = 0; place < count; place++) {
+            // What was taken for a click may repeat an attempt from far back.
+            clicks[place] = clicks[place] != STORED && duplicate.get(clicks[place]) ? STORED : clicks[place];
+        }
+        return this;
+    }
+
     @Override
     public Repeats repeats() {
-        return new Repeats(duplicates.toIntArray(), previous.toIntArray(), outlived.toIntArray());
+        return corrected != null
+                ? corrected
+                : new Repeats(duplicates.toIntArray(), previous.toIntArray(), outlived.toIntArray());
     }
 
     @Override
@@ -113,7 +131,11 @@ final class EntryLookup implements IdIndex.Lookup {
             for (int index = 0; index < ids.count(); index++, place++) {
                 offsets[place] = start + ids.offsets()[index] - probe.packedOffset;
                 clicks[place] = place;
-                marks[place] = RowMarks.ofAttempt(ids.hashes()[index], probe.eventTimesMs[index], stampMs);
+                marks[place] = RowMarks.ofAttempt(
+                        ids.hashes()[index],
+                        probe.eventTimesMs[index],
+                        probe.backfill != null && probe.backfilled.get(index),
+                        stampMs);
             }
             start += probe.packedBytes;
         }

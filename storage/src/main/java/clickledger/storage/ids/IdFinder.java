@@ -49,6 +49,9 @@ final class IdFinder {
         advance(probe);
         probe.searches.forEach(search -> search.finish(segments.firstLive(), probe));
         probe.searches.clear();
+        if (probe.backfill != null) {
+            probe.backfill.finishArrival();
+        }
     }
 
     boolean isWithinHorizon(IdProbe.Found attempt, long stampMs) {

@@ -3,7 +3,10 @@ package clickledger.storage.ids;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.model.AttemptRows;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,12 @@ final class IdProbe implements IdIndex.Probe {
 
     long endSegment;
 
+    /** The places of the backfilled attempts, and their search if there are any. */
+    final BitSet backfilled = new BitSet(0);
+
+    @Nullable
+    BackfillProbe backfill;
+
     private final @Nullable Found[] latest;
 
     IdProbe(IdBatch ids, long[] eventTimesMs, int packedOffset, int packedBytes) {
@@ -47,25 +56,39 @@ final class IdProbe implements IdIndex.Probe {
         int count = attempts.count();
         int[] offsets = new int[count];
         long[] eventTimesMs = new long[count];
+        BitSet backfilled = new BitSet(0);
         for (int place = 0, run; place < count; place += run) {
             run = attempts.nextRun(count);
             attempts.readStarts(offsets, place);
+            if (attempts.backfill() != null) {
+                backfilled.set(place, place + run);
+            }
             attempts.read(AttemptRows.Field.EVENT_TIME_MS, eventTimesMs, place);
         }
         long[] hashes = new long[count];
         for (int place = 0; place < count; place++) {
             hashes[place] = hash.of(attempts.array(), offsets[place]);
         }
-        return new IdProbe(
+        IdProbe probe = new IdProbe(
                 new IdBatch(attempts.array(), offsets, hashes, count),
                 eventTimesMs,
                 attempts.offset(),
                 attempts.sizeBytes());
+        probe.backfilled.or(backfilled);
+        return probe;
     }
 
     @Override
     public List<Runnable> reads() {
-        return List.copyOf(searches);
+        return backfill == null
+                ? List.copyOf(searches)
+                : Stream.<Runnable>concat(Stream.of(backfill), searches.stream())
+                        .toList();
+    }
+
+    @Override
+    public boolean needsFewReads() {
+        return backfill == null && searches.size() <= 1;
     }
 
     @Nullable
@@ -78,5 +101,9 @@ final class IdProbe implements IdIndex.Probe {
         if (known == null || known.segment() < attempt.segment()) {
             latest[place] = attempt;
         }
+    }
+
+    List<@Nullable Found> allLatest() {
+        return Arrays.asList(latest);
     }
 }

@@ -25,6 +25,9 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
     /** Above a locator's size lies how often it was mended, which gives its name. */
     private static final int SIZE_BITS = 40;
 
+    /** Added to a segment's number of verdicts if the event times of its backfilled rows follow its stamps. */
+    private static final long BACKFILLED = 1L << Integer.SIZE;
+
     /** Two segment numbers, in rising order: the first that is kept, and the first in the horizon. */
     record Borders(long firstKept, long firstLive) {}
 
@@ -81,13 +84,7 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
             long nextPosition = in.readUnsigned();
             List<StoredSegment> lines = new ArrayList<>();
             for (long number = firstKept; in.hasMore(); number++) {
-                SegmentInfo info = new SegmentInfo(
-                        number,
-                        in.readUnsigned(),
-                        (int) in.readUnsigned(),
-                        (int) in.readUnsigned(),
-                        in.readUnsigned(),
-                        in.readUnsigned());
+                SegmentInfo info = readInfo(in, number);
                 lines.add(new StoredSegment(info, (int) in.readUnsigned(), readLocator(in, number)));
             }
             return new Stored(borders, nextPosition, lines);
@@ -107,15 +104,33 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
             FileRef locator = segment.writeLocator();
             out.writeUnsigned(info.firstPosition());
             out.writeUnsigned(info.attempts());
-            out.writeUnsigned(info.verdicts());
+            out.writeUnsigned(info.verdicts() + (info.backfilled() == null ? 0 : BACKFILLED));
             out.writeUnsigned(info.firstStampMs());
             out.writeUnsigned(info.lastStampMs());
+            if (info.backfilled() != null) {
+                out.writeSigned(info.backfilled().earliestMs());
+                out.writeSigned(info.backfilled().latestMs());
+            }
             out.writeUnsigned(segment.newIds());
             out.writeUnsigned(locator.sizeBytes() | (long) Formats.mendsOf(locator.name()) << SIZE_BITS);
             out.writeSigned(locator.crc32c());
             named.add(locator);
         }
         return new IdCheckpoint(out.toArray(), List.copyOf(named));
+    }
+
+    private static SegmentInfo readInfo(ByteReader in, long number) {
+        long firstPosition = in.readUnsigned();
+        int attempts = (int) in.readUnsigned();
+        long verdicts = in.readUnsigned();
+        return new SegmentInfo(
+                number,
+                firstPosition,
+                attempts,
+                (int) verdicts,
+                in.readUnsigned(),
+                in.readUnsigned(),
+                verdicts < BACKFILLED ? null : new SegmentInfo.Backfilled(in.readSigned(), in.readSigned()));
     }
 
     private static FileRef readLocator(ByteReader in, long segment) {

@@ -66,6 +66,9 @@ final class LoggedRepeats {
     }
 
     private boolean mayRepeat(int row, int earlier) {
+        if (earlier == Repeats.FAR_BACK) {
+            return open.view().attemptAt(row).backfill() != null;
+        }
         if (earlier < 0) {
             return earlier >= -liveSegmentsBack;
         }

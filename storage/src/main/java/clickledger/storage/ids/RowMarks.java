@@ -28,8 +28,8 @@ record RowMarks(long[] marks, int count) implements Locator {
         return (int) mark & KIND_MASK;
     }
 
-    static long ofAttempt(long hash, long eventTimeMs, long stampMs) {
-        return hash | (ClickRules.validity(eventTimeMs, stampMs) == ItemStatus.ACCEPTED ? CLICK : INVALID);
+    static long ofAttempt(long hash, long eventTimeMs, boolean backfilled, long stampMs) {
+        return hash | (ClickRules.validity(eventTimeMs, backfilled, stampMs) == ItemStatus.ACCEPTED ? CLICK : INVALID);
     }
 
     /** A click or a duplicate: the two kinds whose bits differ. */
@@ -53,12 +53,16 @@ record RowMarks(long[] marks, int count) implements Locator {
 
     @Override
     public List<Match> matches(long[] hashes, boolean clicksOnly) {
+        return matchesFrom(0, hashes, clicksOnly);
+    }
+
+    List<Match> matchesFrom(int fromRow, long[] hashes, boolean clicksOnly) {
         List<Match> matches = new ArrayList<>();
         boolean[] mayBeWanted = new boolean[1 << FILTER_BITS];
         for (long hash : hashes) {
             mayBeWanted[HashRange.top(hash, FILTER_BITS)] = true;
         }
-        for (int row = 0; row < count; row++) {
+        for (int row = fromRow; row < count; row++) {
             if (!mayBeWanted[HashRange.top(marks[row], FILTER_BITS)]
                     || Arrays.binarySearch(hashes, marks[row] & IdHash.MASK) < 0) {
                 continue;

@@ -12,6 +12,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.Attempt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -93,6 +94,13 @@ final class Segment implements RawSegment, DecidedSegment {
             }
         }
         return null;
+    }
+
+    Attempt attemptAt(int row) {
+        BufferedRows inMemory = rows();
+        return inMemory != null
+                ? inMemory.attemptAt(row).toAttempt()
+                : archived().attemptAt(info.firstPosition() + row).attempt();
     }
 
     long stampAt(int row) {

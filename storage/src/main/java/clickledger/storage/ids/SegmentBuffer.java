@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,6 +37,7 @@ final class SegmentBuffer {
     private long[] marks;
     private int rows;
     private int verdicts;
+    private SegmentInfo.@Nullable Backfilled backfilled;
     private final BlockIndex blocks = new BlockIndex();
 
     /** By how much the attempts are smaller than their {@link AttemptRows#plainBytes}. */
@@ -117,12 +119,32 @@ final class SegmentBuffer {
         byte[] packed = attempts.array();
         int valid = 0;
         for (int row = 0; row < count; row++) {
-            long mark = RowMarks.ofAttempt(hash.of(packed, attempts.start(row)), attempts.eventTimeMs(row), stampMs);
+            long mark = RowMarks.ofAttempt(
+                    hash.of(packed, attempts.start(row)),
+                    attempts.eventTimeMs(row),
+                    attempts.isBackfilled(row),
+                    stampMs);
+            if (attempts.isBackfilled(row)) {
+                noteBackfilled(attempts.eventTimeMs(row), stampMs);
+            }
             offsets[first + row] = attempts.start(row) + shift;
             marks[first + row] = mark;
             valid += RowMarks.isValidAttempt(mark) ? 1 : 0;
         }
         newIds += valid;
+    }
+
+    private void noteBackfilled(long eventTimeMs, long stampMs) {
+        long timeMs =
+                Math.clamp(eventTimeMs, stampMs - ClickRules.MAX_BACKFILL_AGE_MS, stampMs + ClickRules.MAX_AHEAD_MS);
+        backfilled = backfilled == null
+                ? new SegmentInfo.Backfilled(timeMs, timeMs)
+                : new SegmentInfo.Backfilled(
+                        Math.min(backfilled.earliestMs(), timeMs), Math.max(backfilled.latestMs(), timeMs));
+    }
+
+    boolean hasBackfilled() {
+        return backfilled != null;
     }
 
     /** Duplicates are marked in the order of their rows. */
@@ -140,7 +162,7 @@ final class SegmentBuffer {
         origins.add(earlier >= 0 ? originOf(earlier) : earlier);
         previous.add(earlier);
         duplicateRows.add(row);
-        newIds--;
+        newIds -= earlier == Repeats.FAR_BACK ? 0 : 1;
     }
 
     void markOutlived(int row) {
@@ -244,7 +266,7 @@ final class SegmentBuffer {
     SegmentInfo info() {
         long firstStampMs = rows == 0 ? 0 : runStampsMs.getLong(0);
         long lastStampMs = rows == 0 ? 0 : runStampsMs.getLong(runStampsMs.size() - 1);
-        return new SegmentInfo(number, firstPosition, rows - verdicts, verdicts, firstStampMs, lastStampMs);
+        return new SegmentInfo(number, firstPosition, rows - verdicts, verdicts, firstStampMs, lastStampMs, backfilled);
     }
 
     BufferedRows view() {
@@ -266,7 +288,7 @@ final class SegmentBuffer {
     /** For each id that came from an earlier segment, its hash and how many segments back that was. */
     long[] moves() {
         return IntStream.range(0, previous.size())
-                .filter(i -> previous.getInt(i) < 0)
+                .filter(i -> previous.getInt(i) < 0 && previous.getInt(i) != Repeats.FAR_BACK)
                 .mapToLong(i -> (marks[duplicateRows.getInt(i)] & IdHash.MASK) | -previous.getInt(i))
                 .toArray();
     }

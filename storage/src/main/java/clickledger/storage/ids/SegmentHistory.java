@@ -9,9 +9,11 @@ import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,8 +46,18 @@ final class SegmentHistory implements IdHistory {
     private final SegmentInfo openInfo;
     private final RowMarks openMarks;
     private final BufferedRows openRows;
+    private final long lastBackfillMs;
+    private final OldIdFilters filters;
 
-    SegmentHistory(IdHash hash, ArchivedRows archive, List<Segment> rolled, SegmentBuffer open) {
+    SegmentHistory(
+            IdHash hash,
+            ArchivedRows archive,
+            List<Segment> rolled,
+            SegmentBuffer open,
+            long lastBackfillMs,
+            OldIdFilters filters) {
+        this.lastBackfillMs = lastBackfillMs;
+        this.filters = filters;
         this.hash = hash;
         this.archive = archive;
         this.rolled = rolled;
@@ -55,7 +67,7 @@ final class SegmentHistory implements IdHistory {
     }
 
     /** Gathers up to so many wanted attempts. */
-    private record Gatherer(
+    record Gatherer(
             String clickId,
             long fromMs,
             long toMs,
@@ -78,6 +90,36 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public Map<ClickKey, StoredAttempt> clicks(List<ClickKey> keys) {
+        Map<ClickKey, StoredAttempt> backfilled = backfilledClicks(keys);
+        Map<ClickKey, StoredAttempt> found = ordinaryClicks(
+                keys.stream().filter(key -> !backfilled.containsKey(key)).toList());
+        found.putAll(backfilled);
+        return found;
+    }
+
+    @Override
+    public Map<ClickKey, StoredAttempt> backfilledClicks(List<ClickKey> keys) {
+        return hasBackfillSince(0) ? new BackfillSearch(this, archive, filters).clicks(keys) : Map.of();
+    }
+
+    @Override
+    public boolean hasBackfillSince(long stampMs) {
+        return lastBackfillMs >= stampMs;
+    }
+
+    @Override
+    public Set<String> backfilledAmong(Set<String> clickIds, long fromPosition) {
+        return hasBackfillSince(0)
+                ? new BackfillSearch(this, archive, filters).backfilledAmong(clickIds, fromPosition)
+                : Set.of();
+    }
+
+    @Override
+    public BitSet nearStored(List<Attempt> attempts, long fromPosition) {
+        return new BackfillSearch(this, archive, filters).nearStored(attempts, fromPosition);
+    }
+
+    private Map<ClickKey, StoredAttempt> ordinaryClicks(List<ClickKey> keys) {
         List<Gatherer> gatherers = keys.stream()
                 .map(key -> new Gatherer(
                         key.clickId(),
@@ -227,7 +269,7 @@ final class SegmentHistory implements IdHistory {
         return low - 1;
     }
 
-    private long[] hashesOf(Set<String> clickIds) {
+    long[] hashesOf(Set<String> clickIds) {
         return clickIds.stream().mapToLong(this::hashOf).sorted().distinct().toArray();
     }
 
@@ -238,8 +280,7 @@ final class SegmentHistory implements IdHistory {
         for (int index = 0;
                 index < segments() && info(index).firstPosition() < position && hashes.length > 0;
                 index++) {
-            if (fromEventMs <= info(index).lastStampMs() + ClickRules.MAX_AHEAD_MS
-                    && toEventMs > info(index).firstStampMs() - ClickRules.MAX_AGE_MS) {
+            if (info(index).mayHaveEvents(fromEventMs, toEventMs - 1)) {
                 read(index, locator(index).matches(hashes, true)).stream()
                         .filter(click -> click.position() < position
                                 && clickIds.contains(click.attempt().clickId()))
@@ -261,7 +302,7 @@ final class SegmentHistory implements IdHistory {
         return new SegmentSearch(this, archive);
     }
 
-    private List<StoredAttempt> read(int index, List<Match> matches) {
+    List<StoredAttempt> read(int index, List<Match> matches) {
         List<StoredAttempt> attempts = new ArrayList<>();
         if (matches.isEmpty()) {
             return attempts;
@@ -286,7 +327,8 @@ final class SegmentHistory implements IdHistory {
         return hash.of(ClickIds.pack(clickId), 0);
     }
 
-    long endPosition() {
+    @Override
+    public long endPosition() {
         return openInfo.endPosition();
     }
 
@@ -302,7 +344,7 @@ final class SegmentHistory implements IdHistory {
         return rolled.get(rolledIndex).locatorFile();
     }
 
-    private Locator locator(int index) {
+    Locator locator(int index) {
         return index < rolled.size() ? rolled.get(index).locator() : openMarks;
     }
 

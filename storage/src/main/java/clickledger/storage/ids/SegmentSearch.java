@@ -7,7 +7,6 @@ import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
-import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,9 +48,9 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
                 fromPosition,
                 endPosition,
                 limit,
-                info -> info.attempts() > 0
-                        && filter.fromEventMs() <= info.lastStampMs() + ClickRules.MAX_AHEAD_MS
-                        && filter.toEventMs() > info.firstStampMs() - ClickRules.MAX_AGE_MS,
+                info -> filter.backfill() == null
+                        ? info.mayHaveEvents(filter.fromEventMs(), filter.toEventMs() - 1)
+                        : info.mayHaveBackfilled(filter.fromEventMs(), filter.toEventMs() - 1),
                 stretch -> attempts(filter, stretch));
     }
 

@@ -9,11 +9,13 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.StateDigest;
@@ -60,7 +62,11 @@ public final class SegmentedIdIndex implements IdIndex {
     private final FingerprintTable table;
     private final IdFinder finder;
     private final EntryLookup lookup;
+    private final OldIdFilters filters;
     private final AttemptColumns rows = new AttemptColumns();
+
+    /** No backfilled attempt has a later stamp. */
+    private long lastBackfillMs;
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
         this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files, archive));
@@ -88,6 +94,13 @@ public final class SegmentedIdIndex implements IdIndex {
                 : new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
         finder = new IdFinder(segments, table);
         lookup = new EntryLookup(hash, segments, finder);
+        filters = new OldIdFilters(() -> bufferBudgetBytes.getAsLong() / 4);
+        lastBackfillMs = state.segments().stream()
+                .map(Segment::info)
+                .filter(info -> info.backfilled() != null)
+                .mapToLong(SegmentInfo::lastStampMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /**
@@ -176,13 +189,21 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs) {
-        return lookup.of(attempts, probes, stampMs);
+        boolean hasBackfill = lastBackfillMs >= stampMs - ClickRules.HORIZON_MS;
+        for (Probe probe : probes) {
+            hasBackfill |= ((IdProbe) probe).backfill != null;
+        }
+        EntryLookup byStamps = lookup.of(attempts, probes, stampMs);
+        return hasBackfill ? byStamps.correctBy(new BackfillRepeats(segments, history(), stampMs), probes) : byStamps;
     }
 
     @Override
     public Probe probe(AttemptRows attempts) {
         IdProbe probe = IdProbe.of(attempts, hash);
         finder.advance(probe);
+        if (!probe.backfilled.isEmpty()) {
+            probe.backfill = new BackfillProbe(attempts, history());
+        }
         return probe;
     }
 
@@ -199,6 +220,10 @@ public final class SegmentedIdIndex implements IdIndex {
         int shift = open.appendBlocks(attempts);
         while (rows.fill(attempts)) {
             open.appendAttempts(rows, shift, hash, stampMs);
+            // The listener may ask the history about these very rows.
+            if (rows.hasBackfilled()) {
+                lastBackfillMs = stampMs;
+            }
             parsed.accept(rows, logged.markDuplicates(rows.size()));
         }
         logged.finish();
@@ -274,6 +299,7 @@ public final class SegmentedIdIndex implements IdIndex {
     @Override
     public void expire(long stampMs) {
         segments.expire(stampMs);
+        filters.expire(stampMs);
     }
 
     @Override
@@ -297,7 +323,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public IdHistory history() {
-        return new SegmentHistory(hash, archive, segments.rolled(), segments.open());
+        return new SegmentHistory(hash, archive, segments.rolled(), segments.open(), lastBackfillMs, filters);
     }
 
     @Override
@@ -311,7 +337,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public long memoryBytes() {
-        return table.memoryBytes() + segments.memoryBytes();
+        return table.memoryBytes() + segments.memoryBytes() + filters.memoryBytes();
     }
 
     @Override

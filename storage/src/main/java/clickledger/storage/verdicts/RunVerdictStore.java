@@ -118,6 +118,15 @@ public final class RunVerdictStore implements VerdictStore {
     }
 
     @Override
+    public boolean mayBePutSince(String clickId, long stampMs) {
+        int first = 0;
+        while (first < runs.size() && runs.get(first).info().span().newestMs() < stampMs) {
+            first++;
+        }
+        return get(clickId, generations, runs.subList(first, runs.size())) != null;
+    }
+
+    @Override
     public Reader reader() {
         List<Generation> heldGenerations = List.copyOf(generations);
         List<VerdictRun> heldRuns = List.copyOf(runs);

@@ -31,6 +31,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ClickShardPropertyTest {
     private static final int STEPS = 150;
 
+    /** From this seed on, a third of the attempts are backfilled. */
+    private static final int FIRST_BACKFILL_SEED = 1_200_000;
+
+    private boolean backfills;
     private Random random;
     private LoneShard shard;
     private CountingModel model;
@@ -42,7 +46,10 @@ class ClickShardPropertyTest {
     private long nowMs = LoneShard.START_MS;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 40));
+        int seeds = Integer.getInteger("seeds", 40);
+        return IntStream.concat(
+                IntStream.range(0, seeds),
+                IntStream.range(FIRST_BACKFILL_SEED, FIRST_BACKFILL_SEED + Integer.getInteger("backfillSeeds", 20)));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -121,6 +128,7 @@ class ClickShardPropertyTest {
 
     private void begin(int seed) {
         random = new Random(seed);
+        backfills = seed >= FIRST_BACKFILL_SEED;
         String zone = List.of("UTC", "America/New_York", "Asia/Kathmandu").get(random.nextInt(3));
         ClusterSpec.Salting salting = List.of(ClusterSpec.Salting.values()).get(random.nextInt(3));
         ClusterSpec spec = LoneShard.spec(true, zone, salting, 4 + random.nextInt(60));
@@ -138,7 +146,9 @@ class ClickShardPropertyTest {
                 shard.advanceTo(nowMs);
             }
             case 1 -> {
-                Attempt[] attempts = Stream.generate(() -> traffic.attempt(nowMs))
+                Attempt[] attempts = Stream.generate(() -> backfills && oldVerdicts <= 0 && random.nextInt(3) == 0
+                                ? traffic.backfilled(nowMs)
+                                : traffic.attempt(nowMs))
                         .limit(count)
                         .toArray(Attempt[]::new);
                 List<ItemStatus> expected =

@@ -92,6 +92,30 @@ class RuleLifeTest {
     }
 
     @Test
+    void rulesThatAreDoneJudgeABackfillAndAreDoneAgain() {
+        for (int advertiser = 1; advertiser <= 3; advertiser++) {
+            click(advertiser, START_MS, 1);
+            create(limited(advertiser, advertiser == 1 ? null : 1));
+        }
+        moveTo(END_MS + 2 * DAY_MS);
+        assertThat(list(4, 3)).allMatch(rule -> rule.outcome().state() == State.DONE);
+        assertThat(shard.netClicks()).isEqualTo(2);
+
+        control.ask(
+                new RuleRequests.ExpectBackfill(new ClickFilter(null, null, null, START_MS, START_MS + 1, "outage")));
+        for (int advertiser = 1; advertiser <= 4; advertiser++) {
+            shard.store(new Attempt("late-" + advertiser, advertiser, 1, START_MS, 5, null, "outage"));
+        }
+        moveTo(END_MS + 2 * DAY_MS + 11 * MINUTE_MS);
+        control.loop().run(10_000);
+
+        assertThat(list(4, 3))
+                .allMatch(rule ->
+                        rule.outcome().state() == State.DONE && rule.outcome().voidedClicks() == 2);
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
     void aRuleCatchesUpThoughItsSourceKeepsSending() {
         List<Rule.Outcome> seen = new ArrayList<>();
         interception = request -> {

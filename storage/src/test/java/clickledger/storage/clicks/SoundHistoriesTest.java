@@ -22,11 +22,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SoundHistoriesTest {
     private static final long START_MS = LoneShard.START_MS;
 
+    private static final int FIRST_BACKFILL_SEED = 1_200_000;
+
     private final LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 50));
     private final SealedShard sealed = new SealedShard(shard);
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 24));
+        return IntStream.concat(
+                IntStream.range(0, Integer.getInteger("seeds", 24)),
+                IntStream.range(FIRST_BACKFILL_SEED, FIRST_BACKFILL_SEED + Integer.getInteger("backfillSeeds", 10)));
     }
 
     @Test
@@ -84,7 +88,10 @@ class SoundHistoriesTest {
             } else if (kind < 45) {
                 sealed.advanceTo(traffic.nextTimeMs(sealed.nowMs()));
             } else if (kind < 95) {
-                sealed.store(traffic.attempt(sealed.nowMs()));
+                sealed.store(
+                        seed >= FIRST_BACKFILL_SEED && kind < 65
+                                ? traffic.backfilled(sealed.nowMs())
+                                : traffic.attempt(sealed.nowMs()));
             } else {
                 sealed.store(traffic.verdict());
             }

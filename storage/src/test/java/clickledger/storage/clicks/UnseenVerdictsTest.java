@@ -88,7 +88,11 @@ class UnseenVerdictsTest {
                 Proxy.newProxyInstance(
                         IdHistory.class.getClassLoader(),
                         new Class<?>[] {IdHistory.class},
-                        (_, read, _) -> read.getName().equals("sweepStep") ? (Object) IdHistory.SWEPT : null);
+                        (_, read, _) -> switch (read.getName()) {
+                            case "sweepStep" -> IdHistory.SWEPT;
+                            case "hasBackfillSince" -> false;
+                            default -> null;
+                        });
             case null, default -> result;
         };
     }

@@ -111,7 +111,8 @@ final class BilledDays {
         long cutPosition = past.firstPosition(past.firstSegment(day + 1));
         Seal.ArchiveCut noFiles = new Seal.ArchiveCut(
                 cutPosition, 0, "0".repeat(64), List.of(), List.of(), cutPosition, 0L, List.of(), null, null, null);
-        Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
+        Recounting.Result recount =
+                new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles, null);
         previous = Seals.of(
                 spec,
                 period,

@@ -50,7 +50,14 @@ public record ArchivedSegment(
     }
 
     boolean describes(SegmentInfo rolled) {
-        return rolled.equals(info());
+        // A manifest says nothing of backfills.
+        return info().equals(new SegmentInfo(
+                rolled.number(),
+                rolled.firstPosition(),
+                rolled.attempts(),
+                rolled.verdicts(),
+                rolled.firstStampMs(),
+                rolled.lastStampMs()));
     }
 
     SegmentInfo info() {

@@ -22,6 +22,8 @@ public record EntryDigest(long sum, long indexedSum) {
     private static final long COST = code("cost_micros");
     private static final long SOURCE = code("source");
 
+    private static final long BACKFILL = code("backfill");
+
     public static final EntryDigest NONE = new EntryDigest(0, 0);
 
     /** For rows that come with no digest, or with one in doubt. A gateway makes it while it has the texts. */
@@ -34,7 +36,9 @@ public record EntryDigest(long sum, long indexedSum) {
         for (long index = 0; row.next(); index++) {
             source.truncate(0);
             row.readSources(source, sourceLength);
-            long digest = ofId(id, 0, ClickIds.unpack(row.array(), row.start(), id, 0))
+            String backfill = row.backfill();
+            long digest = (backfill == null ? 0 : ofValue(BACKFILL, code(backfill)))
+                    + ofId(id, 0, ClickIds.unpack(row.array(), row.start(), id, 0))
                     + ofNumbers(row.advertiserId(), row.adId(), row.eventTimeMs(), row.costMicros())
                     + ofSource(source.array(), 0, sourceLength[0]);
             sum += digest;

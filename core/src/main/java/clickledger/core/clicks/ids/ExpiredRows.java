@@ -20,7 +20,7 @@ public record ExpiredRows(ArchivedRows archive, long endSegment) {
 
     /**
      * The first valid attempt with each key, which for an id and an event time that name a click is that click. It
-     * scans from the filter's start until it has them all, which is a day's files at most.
+     * scans from the filter's start until it has them all, and reads only the files that have such event times.
      */
     public <K> Map<K, StoredAttempt> firstAttempts(ClickFilter filter, Collection<K> keys, Function<Attempt, K> keyOf) {
         Map<K, StoredAttempt> found = new HashMap<>();
@@ -30,15 +30,14 @@ public record ExpiredRows(ArchivedRows archive, long endSegment) {
                 : first(span -> span.lastStampMs() >= filter.fromEventMs() - ClickRules.MAX_AHEAD_MS);
         for (; number < endSegment && !sought.isEmpty(); number++) {
             ArchivedRows.Reader segment = archive.open(number);
-            if (segment.span().firstStampMs() >= filter.toEventMs() + ClickRules.MAX_AGE_MS) {
+            if (segment.span().firstStampMs() >= filter.toEventMs() + ClickRules.MAX_BACKFILL_AGE_MS) {
                 break;
             }
             for (long from = 0; from < Long.MAX_VALUE && !sought.isEmpty(); ) {
                 RowSearch.Found<ArchivedRows.Row> rows = segment.attempts(filter, from, Long.MAX_VALUE, READ_ROWS);
                 for (ArchivedRows.Row row : rows.rows()) {
                     K key = keyOf.apply(row.attempt());
-                    if (ClickRules.validity(row.attempt().eventTimeMs(), row.stampMs()) == ItemStatus.ACCEPTED
-                            && sought.remove(key)) {
+                    if (row.attempt().validityAt(row.stampMs()) == ItemStatus.ACCEPTED && sought.remove(key)) {
                         found.put(key, new StoredAttempt(row.position(), row.stampMs(), row.attempt(), Decision.CLICK));
                     }
                 }

@@ -1,5 +1,7 @@
 package clickledger.core.clicks.ids;
 
+import clickledger.core.model.Attempt;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,21 @@ public interface IdHistory {
      * inclusive: the first {@code limit} of them, in order. It costs a few reads for each segment in the range.
      */
     List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit);
+
+    /** As {@link #clicks}, but it finds only backfilled ones, and reads nothing if there was no backfill. */
+    Map<ClickKey, StoredAttempt> backfilledClicks(List<ClickKey> keys);
+
+    /** The position that follows its last row. */
+    long endPosition();
+
+    /** Whether a backfilled attempt may be stamped at or after this time. It reads nothing. */
+    boolean hasBackfillSince(long stampMs);
+
+    /** Those of the ids that have a valid backfilled attempt at or after a position. */
+    Set<String> backfilledAmong(Set<String> clickIds, long fromPosition);
+
+    /** The places of the attempts whose id has a valid one, at or after a position, with an event time within the horizon. */
+    BitSet nearStored(List<Attempt> attempts, long fromPosition);
 
     /** What was stored before all that the other methods find. */
     ExpiredRows expired();

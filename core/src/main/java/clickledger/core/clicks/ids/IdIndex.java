@@ -88,6 +88,9 @@ public interface IdIndex extends AutoCloseable {
          * have ended when the probe is looked up. That makes the reads which they have not made.
          */
         List<Runnable> reads();
+
+        /** Whether they are a moment's work if the files are cached. */
+        boolean needsFewReads();
     }
 
     /** What {@link #lookUp} found. It holds until the next call of the index. */

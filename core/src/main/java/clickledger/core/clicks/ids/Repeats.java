@@ -9,4 +9,7 @@ package clickledger.core.clicks.ids;
  *     that it lies back
  * @param outlived the rows whose id has left the horizon, and has a new click in the entry
  */
-public record Repeats(int[] duplicates, int[] previous, int[] outlived) {}
+public record Repeats(int[] duplicates, int[] previous, int[] outlived) {
+    /** In place of the previous attempt of a backfilled duplicate, if that was stamped beyond the horizon. */
+    public static final int FAR_BACK = Integer.MIN_VALUE;
+}

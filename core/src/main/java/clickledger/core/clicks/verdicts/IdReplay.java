@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ final class IdReplay {
     private final List<ClickSpan> spans = new ArrayList<>();
     private long lastAttemptMs = VerdictKey.NEVER;
 
+    /** Only for an id that has a backfilled attempt. It decides from that attempt on. */
+    private @Nullable Lineage lineage;
+
+    private boolean hasBackfilled;
+
     /** @param verdicts in the order of the log */
     IdReplay(
             String clickId,
@@ -78,8 +84,12 @@ final class IdReplay {
     }
 
     /** The attempts that the other voids need. They must be given in order, before {@link #finish}. */
-    List<StampRange> seekers(Map<ClickKey, StoredAttempt> likelyClicks) {
+    List<StampRange> seekers(Map<ClickKey, StoredAttempt> likelyClicks, Set<String> backfilledIds) {
         List<StampRange> needed = new ArrayList<>();
+        if (backfilledIds.contains(clickId)) {
+            lineage = new Lineage();
+            needed.add(range(0, Long.MAX_VALUE));
+        }
         voids().forEach(row -> {
             Long timeMs = row.verdict().eventTimeMs();
             List<Candidate> known = known(row, timeMs == null ? null : likelyClicks.get(new ClickKey(clickId, timeMs)));
@@ -166,6 +176,14 @@ final class IdReplay {
         }
         judgeBefore(stored.position());
         boolean isClick = stored.decision() == Decision.CLICK;
+        if (lineage != null) {
+            Charge linked = lineage.add(stored);
+            hasBackfilled |= stored.attempt().backfill() != null;
+            if (hasBackfilled && !(isClick && stored.attempt().backfill() == null)) {
+                takeLinked(stored, linked);
+                return;
+            }
+        }
         boolean followsGap = stored.stampMs() - lastAttemptMs > HORIZON_MS;
         StoredAttempt click = isClick ? stored : followsGap ? attempts.clickOf(stored) : null;
         lacksAClick |= followsGap && click == null;
@@ -181,6 +199,18 @@ final class IdReplay {
                 isClick,
                 new Moment(stored.position(), stored.stampMs()),
                 VoidChanges.UNHEARD);
+    }
+
+    private void takeLinked(StoredAttempt stored, @Nullable Charge click) {
+        lacksAClick |= click == null;
+        if (click != null) {
+            history.addLinked(
+                    click,
+                    stored.attempt().eventTimeMs(),
+                    stored.attempt().backfill() != null,
+                    new Moment(stored.position(), stored.stampMs()),
+                    VoidChanges.UNHEARD);
+        }
     }
 
     private void judgeBefore(long position) {
@@ -220,6 +250,9 @@ final class IdReplay {
     }
 
     private List<Candidate> candidates(VerdictRow row) {
+        if (hasBackfilled) {
+            return Objects.requireNonNull(lineage).candidates(row.verdict(), row.stampMs());
+        }
         Long timeMs = row.verdict().rulesVersion() == 1 ? null : row.verdict().eventTimeMs();
         List<Candidate> candidates = new ArrayList<>();
         for (ClickSpan span : spans) {

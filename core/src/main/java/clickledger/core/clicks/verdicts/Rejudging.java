@@ -110,9 +110,10 @@ public final class Rejudging {
                 id, new IdReplay(id, Objects.requireNonNull(byId.get(id)).values(), history, rows, oldestKeptMs)));
         Map<ClickKey, StoredAttempt> likely = rows.clicks(
                 replays.values().stream().flatMap(IdReplay::likelyClicks).toList());
+        Set<String> backfilled = rows.backfilledAmong(replays.keySet(), 0);
         rows.sweep(
                 replays.values().stream()
-                        .flatMap(replay -> replay.seekers(likely).stream())
+                        .flatMap(replay -> replay.seekers(likely, backfilled).stream())
                         .toList(),
                 false);
 
@@ -151,7 +152,7 @@ public final class Rejudging {
             if (stored(right.clickId()).hasVerdictSince(asOf)) {
                 outdated.add(right.clickId());
             } else if (HistoryCodec.decode(right.history(), asOf.stampMs()).keys.values().stream()
-                    .anyMatch(key -> key.isWaitingAt(asOf.stampMs()))) {
+                    .anyMatch(key -> key.isWaitingAt(asOf.stampMs()) || key.waitsForBackfillAt(asOf.stampMs()))) {
                 waiting.add(new StampRange(right.clickId(), asOf.stampMs(), now.stampMs(), attempt -> {
                     if (attempt.position() >= asOf.position()) {
                         outdated.add(right.clickId());

@@ -141,6 +141,24 @@ public final class VerdictHistory {
         return changed;
     }
 
+    /** The same for a backfilled attempt, or a duplicate of an id that has one. Its click is given, since it may be any. */
+    boolean addLinked(Charge click, long eventTimeMs, boolean backfilled, Moment now, VoidChanges changes) {
+        boolean changed = false;
+        for (VerdictKey key : keys.values()) {
+            boolean waits = backfilled
+                    ? key.state == State.WAITING && eventTimeMs - key.voidMs <= HORIZON_MS
+                    : key.isWaitingAt(now.stampMs());
+            if (waits
+                    && !key.takesAnyClick
+                    && Candidate.mayName(key.voidMs, key.advertiserId, click)
+                    && (key.eventTimeMs == null || ClickRules.areNear(key.eventTimeMs, eventTimeMs))) {
+                stand(key, click, now, changes);
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
     /** Lets the void at a position take a click, if it still waits. */
     void endWait(long voidPosition, Charge click, Moment now) {
         for (VerdictKey key : keys.values()) {
@@ -169,13 +187,37 @@ public final class VerdictHistory {
         }
         Map<UUID, VerdictKey> shed = new LinkedHashMap<>();
         keys.entrySet().stream()
-                .filter(entry -> !entry.getValue().isWaitingAt(stampMs))
+                .filter(entry -> !waitsHere(entry.getValue(), stampMs))
                 .skip(MAX_IDLE_KEYS)
                 .forEachOrdered(entry -> shed.put(entry.getKey(), entry.getValue()));
         if (keys.keySet().removeAll(shed.keySet())) {
             shedMs = stampMs;
         }
         return shed;
+    }
+
+    /** Whether the key must not be shed. One that waits only for a backfill is found again through {@link #told}, if it is there. */
+    boolean waitsHere(VerdictKey key, long stampMs) {
+        return key.isWaitingAt(stampMs) || (key.waitsForBackfillAt(stampMs) && !tells(key));
+    }
+
+    /** The positions of the voids that may wait for a backfill, and whose keys were shed. */
+    List<Long> shedWaits(long stampMs) {
+        return told.stream()
+                .filter(verdict -> stateOf(verdict, stampMs) == VoidStates.State.WAITING && keyOf(verdict) == null)
+                .map(verdict -> verdict.stored().position())
+                .toList();
+    }
+
+    private boolean tells(VerdictKey key) {
+        return told.stream().anyMatch(verdict -> verdict.stored().position() == key.voidPosition);
+    }
+
+    private @Nullable VerdictKey keyOf(ToldVerdict verdict) {
+        return keys.values().stream()
+                .filter(key -> verdict.stored().equals(new Moment(key.voidPosition, key.voidMs)))
+                .findAny()
+                .orElse(null);
     }
 
     VerdictStory story() {
@@ -194,8 +236,9 @@ public final class VerdictHistory {
                 states,
                 standing.values().stream().mapToLong(Long::longValue).sum(),
                 keys.values().stream()
-                        .filter(key -> key.mayStillTakeAClick(stampMs))
-                        .count(),
+                                .filter(key -> key.mayStillTakeAClick(stampMs))
+                                .count()
+                        + shedWaits(stampMs).size(),
                 tellsAll());
     }
 
@@ -210,21 +253,22 @@ public final class VerdictHistory {
         return switch (verdict.status()) {
             // Version 1 accepted a void whose retraction had come first.
             case RETRACTED, ACCEPTED -> VoidStates.State.WITHDRAWN;
-            case PENDING -> stateAfterWait(verdict.stored(), stampMs);
+            case PENDING -> stateAfterWait(verdict, stampMs);
             default -> null;
         };
     }
 
     /** Only its key tells whether a void of version 1 has found its click. */
-    private VoidStates.State stateAfterWait(Moment stored, long stampMs) {
-        for (VerdictKey key : keys.values()) {
-            if (stored.equals(new Moment(key.voidPosition, key.voidMs))) {
-                return key.state == State.STANDING
-                        ? VoidStates.State.STANDING
-                        : key.mayStillTakeAClick(stampMs) ? VoidStates.State.WAITING : VoidStates.State.EXPIRED;
-            }
+    private VoidStates.State stateAfterWait(ToldVerdict verdict, long stampMs) {
+        VerdictKey key = keyOf(verdict);
+        if (key != null && key.state == State.STANDING) {
+            return VoidStates.State.STANDING;
         }
-        return VoidStates.State.EXPIRED;
+        long storedMs = verdict.stored().stampMs();
+        boolean waits = key == null
+                ? shedMs > storedMs && !verdict.waitedUntold() && ClickRules.mayBeBackfilled(storedMs, stampMs)
+                : key.mayStillTakeAClick(stampMs);
+        return waits ? VoidStates.State.WAITING : VoidStates.State.EXPIRED;
     }
 
     /** Whether no verdict is missing from {@link #told} for lack of room. */

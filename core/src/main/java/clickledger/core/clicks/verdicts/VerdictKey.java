@@ -60,8 +60,13 @@ public final class VerdictKey {
     }
 
     boolean mayStillTakeAClick(long stampMs) {
-        return isWaitingAt(stampMs)
-                && (takesAnyClick || eventTimeMs == null || ClickRules.mayStillCome(eventTimeMs, stampMs));
+        return takesAnyClick ? isWaitingAt(stampMs) : waitsForBackfillAt(stampMs);
+    }
+
+    boolean waitsForBackfillAt(long stampMs) {
+        return state == State.WAITING
+                && !takesAnyClick
+                && ClickRules.mayBeBackfilled(eventTimeMs == null ? voidMs : Math.min(voidMs, eventTimeMs), stampMs);
     }
 
     boolean holdsVoidAt(long stampMs) {

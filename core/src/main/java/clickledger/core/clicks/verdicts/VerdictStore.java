@@ -90,6 +90,9 @@ public interface VerdictStore {
     /** False only if no void waits for the packed id at {@code offset}. It reads no file. */
     boolean mayBeWaiting(byte[] packed, int offset);
 
+    /** Whether the id's value may have been put at or after this stamp. It reads no older file. */
+    boolean mayBePutSince(String clickId, long stampMs);
+
     /** The size of what was put since the last freeze. */
     long openBytes();
 

@@ -4,6 +4,7 @@ import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -124,9 +126,9 @@ public final class Verdicts {
         /** From now on the answers are as if this verdict were stored. */
         public void assume(Verdict verdict, List<Candidate> candidates) {
             VerdictKey key = keyOf(verdict);
-            waitingVoids -= key.isWaitingAt(stampMs) ? 1 : 0;
+            waitingVoids -= history().waitsHere(key, stampMs) ? 1 : 0;
             history().add(key, verdict, new Moment(Long.MAX_VALUE, stampMs), candidates, VoidChanges.UNHEARD);
-            waitingVoids += key.isWaitingAt(stampMs) ? 1 : 0;
+            waitingVoids += history().waitsHere(key, stampMs) ? 1 : 0;
         }
 
         private VerdictKey keyOf(Verdict verdict) {
@@ -135,9 +137,10 @@ public final class Verdicts {
 
         private VerdictHistory history() {
             if (copy == null) {
-                copy = load(clickId, stampMs);
-                waitingVoids = copy.keys.values().stream()
-                        .filter(key -> key.isWaitingAt(stampMs))
+                VerdictHistory loaded = load(clickId, stampMs);
+                copy = loaded;
+                waitingVoids = loaded.keys.values().stream()
+                        .filter(key -> loaded.waitsHere(key, stampMs))
                         .count();
             }
             return copy;
@@ -199,12 +202,13 @@ public final class Verdicts {
         }
     }
 
-    /** Lets any voids that wait for these attempts take effect. {@code first} is that of the first row. */
-    public void addAttempts(AttemptColumns rows, IntFunction<ItemStatus> statuses, Moment first) {
-        if (store.anyWaiting(first.stampMs())) {
+    /** Lets any voids that wait for these attempts take effect. {@code first} is that of the first row. The index has them already. */
+    public void addAttempts(AttemptColumns rows, IntFunction<ItemStatus> statuses, Moment first, IdIndex ids) {
+        if (store.anyWaiting(first.stampMs()) || rows.hasBackfilled()) {
             for (int row = 0; row < rows.size(); row++) {
-                if (store.mayBeWaiting(rows.array(), rows.start(row))) {
-                    addAttempt(rows, row, statuses.apply(row), new Moment(first.position() + row, first.stampMs()));
+                if (rows.isBackfilled(row) || store.mayBeWaiting(rows.array(), rows.start(row))) {
+                    addAttempt(
+                            rows, row, statuses.apply(row), new Moment(first.position() + row, first.stampMs()), ids);
                 }
             }
             commit(first.stampMs());
@@ -235,13 +239,45 @@ public final class Verdicts {
         };
     }
 
-    private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now) {
-        if (status == ItemStatus.ACCEPTED || status == ItemStatus.DUPLICATE) {
-            Open id = open(ClickIds.unpack(rows.array(), rows.start(row)), now.stampMs());
-            Charge attempt =
-                    new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
-            id.changed |= id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
+    private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now, IdIndex ids) {
+        if (status != ItemStatus.ACCEPTED && status != ItemStatus.DUPLICATE) {
+            return;
         }
+        String clickId = ClickIds.unpack(rows.array(), rows.start(row));
+        boolean backfilled = rows.isBackfilled(row);
+        if (backfilled && !store.mayBePutSince(clickId, now.stampMs() - ClickRules.BACKFILL_WAIT_MS)) {
+            return;
+        }
+        Open id = open(clickId, now.stampMs());
+        if (backfilled && id.history.shedMs != VerdictKey.NEVER) {
+            recallWaits(id.history, ids.history(), now.stampMs());
+        }
+        if (id.history.waitingSinceMs() == NOT_WAITING) {
+            return;
+        }
+        Charge attempt =
+                new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
+        Lineage lineage = status == ItemStatus.ACCEPTED
+                ? null
+                : Lineages.read(ids.history(), Map.of(clickId, now.stampMs())).get(clickId);
+        Charge click = lineage == null ? attempt : lineage.clickAt(now.position());
+        if (lineage == null && !backfilled) {
+            id.changed |= id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
+        } else if (click != null && isKeptByAll(click, now.stampMs())) {
+            id.changed |= id.history.addLinked(click, attempt.eventTimeMs(), backfilled, now, changes);
+        }
+    }
+
+    /** Replicas drop old segments at different moments, and must not differ by that. The recount voids an older click. */
+    private static boolean isKeptByAll(Charge click, long stampMs) {
+        return click.eventTimeMs() - ClickRules.MAX_AHEAD_MS >= stampMs - IdIndex.HISTORY_MS;
+    }
+
+    /** A void's key may be shed after a day, though it still waits for a backfill. */
+    private void recallWaits(VerdictHistory history, IdHistory rows, long stampMs) {
+        new TreeMap<>(rows.verdictsAt(history.shedWaits(stampMs)))
+                .values()
+                .forEach(row -> key(history, row.verdict(), stampMs));
     }
 
     private Open open(String clickId, long stampMs) {

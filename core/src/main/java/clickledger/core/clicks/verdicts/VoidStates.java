@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param told of the id's first verdicts, but for repeats and rejected ones. That of a retraction means nothing
  * @param standing how many keep a click void, told or not
- * @param waiting how many may still take a click, told or not
+ * @param waiting how many may still take a click, told or not, and some retractions. See {@link #waitingVoids}
  * @param tellsRepeats whether the id has so few verdicts that repeats are still told
  */
 public record VoidStates(List<Told> told, long standing, long waiting, boolean tellsRepeats) {
@@ -23,6 +23,15 @@ public record VoidStates(List<Told> told, long standing, long waiting, boolean t
     }
 
     public record Told(long position, State state) {}
+
+    /** A history can't tell a retraction that found no void from a void whose key it has shed. The id's rows can. */
+    public long waitingVoids(List<AnsweredVerdict> rows) {
+        return waiting
+                - rows.stream()
+                        .filter(row -> row.verdict().action() != Verdict.Action.VOID
+                                && told.contains(new Told(row.position(), State.WAITING)))
+                        .count();
+    }
 
     /** Null for a retraction, and for a void that repeats another or was rejected. */
     public @Nullable State stateOf(AnsweredVerdict stored) {

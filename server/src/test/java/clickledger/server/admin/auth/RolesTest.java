@@ -59,6 +59,8 @@ class RolesTest {
             GET /v1/whoami: ingest advertiser fraud finance spend credits backup operator
             GET /v1/periods/{period}/credits.csv: finance operator
             GET /v1/periods/{period}/credits.ndjson: finance operator
+            POST /v1/backfill: ingest operator
+            POST /v1/backfill/preview: ingest operator
             POST /v1/credits: credits operator
             POST /v1/credits/preview: finance credits operator
             GET /v1/credits: finance credits operator

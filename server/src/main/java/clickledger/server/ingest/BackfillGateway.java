@@ -1,0 +1,232 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.PreviewBackfill;
+import clickledger.core.clicks.Stored;
+import clickledger.core.fraud.BackfillNotice;
+import clickledger.core.fraud.Rule;
+import clickledger.core.fraud.RuleRequests;
+import clickledger.core.io.FormatGate;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.ShardMap;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.OfKeys;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Bytes;
+import clickledger.server.http.Call;
+import clickledger.server.http.Json;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** The routes that take old clicks with their true times. They work on a thread of their own, so that no ordinary click waits for them. */
+public final class BackfillGateway {
+    private static final int MAX_BODY_BYTES = 16 << 20;
+    private static final long MAX_BYTES_UNDER_WAY = 16 << 20;
+
+    /** What a request counts for at least, which bounds their number. */
+    private static final int LEAST_BYTES = 64 << 10;
+
+    /** A search that outlasts this stores its clicks all the same, but no sender would ever hear so. */
+    private static final long SHARD_TIMEOUT_MS = 12_000;
+
+    private static final int RULES_A_PAGE = 10_000;
+    private static final Parameter NAME =
+            Parameter.required("name", "Stored with each click. A rule on it reverts the backfill.");
+
+    private final NodeServices node;
+    private final KnownLayouts layouts = new KnownLayouts();
+    private final AtomicLong bytesUnderWay = new AtomicLong();
+
+    /** Admission bounds the queue. */
+    private final Executor thread = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("backfill").daemon().factory());
+
+    /** What sending would answer. The cost is that of the clicks that would be accepted. */
+    record BackfillPreview(@JsonUnwrapped WriteAnswer answer, BigInteger costMicros, List<MatchedRule> rules) {}
+
+    /** The accepted clicks that a standing rule would void. One that {@code hasLimit} voids only those of them that are in a burst. */
+    record MatchedRule(long ruleId, long clicks, BigInteger costMicros, boolean hasLimit) {}
+
+    /** The accepted clicks are in no order. */
+    private record Outcome(WriteAnswer answer, List<Attempt> accepted) {}
+
+    private record Piece(ShardId shard, ClickPart part, List<Attempt> attempts) {}
+
+    public BackfillGateway(NodeServices node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/backfill", "Store clicks that are up to 14 days old")
+                        .audited()
+                        .allow(Role.INGEST)
+                        .query(NAME)
+                        .takesBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .to(
+                                WriteAnswer.class,
+                                call -> take(call, false)
+                                        .thenApply(Outcome::answer)
+                                        .thenApply(answer ->
+                                                Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson()))),
+                Route.post("/v1/backfill/preview", "What this backfill would bill. It changes nothing")
+                        .allow(Role.INGEST)
+                        .query(NAME)
+                        .takesBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .to(
+                                BackfillPreview.class,
+                                call -> take(call, true)
+                                        .thenCompose(this::preview)
+                                        .thenApply(preview -> Reply.of(
+                                                preview.answer().httpStatus(),
+                                                Json.CONTENT_TYPE,
+                                                Json.write(preview)))));
+    }
+
+    private void requireRoom() {
+        if (bytesUnderWay.get() >= MAX_BYTES_UNDER_WAY) {
+            throw Problem.overloaded("too many backfilled clicks are under way; nothing was stored, so send it again");
+        }
+    }
+
+    private CompletableFuture<Outcome> take(Call call, boolean preview) {
+        String name = Values.backfillName("name", Values.required("name", call.optionalText("name")));
+        if (!node.allows(FormatGate.BACKFILL)) {
+            throw Problem.conflict(
+                    "clicks can't be backfilled until the upgrade is finished; run clickledger upgrade finish");
+        }
+        requireRoom();
+        call.noteForAudit("backfill " + name);
+        String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
+        BodyFormat format = BodyFormat.of(contentType);
+        Bytes body = Bytes.of(call.body().copy());
+        long bytes = Math.max(LEAST_BYTES, body.length());
+        ShardMap map = node.shardMap();
+        ParsedBatch<ClickPart> batch =
+                new ParsedBatch<>(new ClickReader(node.spec().currency(), layouts), map, body.length());
+        bytesUnderWay.addAndGet(bytes);
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, batch);
+                            return batch.parts().stream()
+                                    .map(routed -> new Piece(
+                                            ShardId.click(routed.shard()),
+                                            routed.part(),
+                                            routed.part().backfilledAs(name)))
+                                    .toList();
+                        },
+                        thread)
+                .thenCompose(pieces -> preview || pieces.isEmpty()
+                        ? send(
+                                batch,
+                                pieces,
+                                piece -> ask(
+                                        piece,
+                                        OfKeys.in(
+                                                map,
+                                                piece.shard,
+                                                new PreviewBackfill(
+                                                        piece.part.message().rows()))))
+                        : store(batch, pieces))
+                .whenComplete((_, _) -> bytesUnderWay.addAndGet(-bytes));
+    }
+
+    private CompletableFuture<Outcome> store(ParsedBatch<ClickPart> batch, List<Piece> pieces) {
+        BackfillNotice notice = new BackfillNotice(
+                node.shards(),
+                pieces.stream().flatMap(piece -> piece.attempts.stream()).toList());
+        return send(batch, pieces, piece -> notice.before(() -> ask(piece, piece.part.message())));
+    }
+
+    private CompletableFuture<Stored> ask(Piece piece, Request<Stored> request) {
+        return node.shards().callLeader(piece.shard, request, SHARD_TIMEOUT_MS);
+    }
+
+    private CompletableFuture<Outcome> send(
+            ParsedBatch<ClickPart> batch, List<Piece> pieces, Function<Piece, CompletableFuture<Stored>> send) {
+        List<WriteAnswer.ItemResult> results = new ArrayList<>(batch.invalid());
+        List<Attempt> accepted = new ArrayList<>();
+        return Futures.each(
+                        pieces,
+                        piece -> send.apply(piece)
+                                .handleAsync(
+                                        (stored, failure) -> {
+                                            if (failure == null) {
+                                                piece.part.explain(stored, 0, results);
+                                            }
+                                            for (int item = 0; item < piece.attempts.size(); item++) {
+                                                if (failure != null) {
+                                                    results.add(WriteAnswer.ItemResult.retry(
+                                                            piece.part.indexOf(item), Refusal.of(failure)));
+                                                } else if (stored.status(item) == ItemStatus.ACCEPTED) {
+                                                    accepted.add(piece.attempts.get(item));
+                                                }
+                                            }
+                                            return Done.DONE;
+                                        },
+                                        thread))
+                .thenApplyAsync(_ -> new Outcome(WriteAnswer.of(batch.items(), results, false), accepted), thread);
+    }
+
+    private CompletableFuture<BackfillPreview> preview(Outcome outcome) {
+        return matchedRules(outcome.accepted, Long.MAX_VALUE, new ArrayList<>())
+                .thenApply(rules -> new BackfillPreview(outcome.answer, cost(outcome.accepted), rules));
+    }
+
+    private CompletableFuture<List<MatchedRule>> matchedRules(
+            List<Attempt> clicks, long belowId, List<MatchedRule> into) {
+        return node.ask(ShardId.CONTROL, new RuleRequests.ListRules(belowId, RULES_A_PAGE))
+                .thenComposeAsync(
+                        page -> {
+                            for (Rule rule : page.rules()) {
+                                List<Attempt> matched = rule.retracted() != null
+                                                || rule.outcome().state() == Rule.State.FAILED
+                                        ? List.of()
+                                        : clicks.stream()
+                                                .filter(rule.terms().filter()::matches)
+                                                .toList();
+                                if (!matched.isEmpty()) {
+                                    into.add(new MatchedRule(
+                                            rule.id(),
+                                            matched.size(),
+                                            cost(matched),
+                                            rule.terms().maxClicksPerMinute() != null));
+                                }
+                            }
+                            return page.rules().size() < RULES_A_PAGE
+                                    ? CompletableFuture.completedFuture(into)
+                                    : matchedRules(
+                                            clicks, page.rules().getLast().id(), into);
+                        },
+                        thread);
+    }
+
+    private static BigInteger cost(List<Attempt> clicks) {
+        return BigInteger.valueOf(clicks.stream().mapToLong(Attempt::costMicros).sum());
+    }
+}

@@ -1,0 +1,62 @@
+package clickledger.storage.ids;
+
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds which of a request's backfilled rows repeat stored attempts. Most of that is done off the loop, and the rest as its entry is proposed. */
+final class BackfillProbe implements Runnable {
+    private final AttemptRows rows;
+    private final List<Attempt> attempts = new ArrayList<>();
+    private final BitSet near = new BitSet();
+    private long searchedTo;
+    private @Nullable RuntimeException failure;
+
+    /** Until it has been searched, since it keeps segments in memory. */
+    private @Nullable IdHistory atArrival;
+
+    BackfillProbe(AttemptRows rows, IdHistory atArrival) {
+        this.rows = rows;
+        this.atArrival = atArrival;
+    }
+
+    @Override
+    public void run() {
+        try {
+            finishArrival();
+        } catch (DamagedFileException | Refusal met) {
+            // The loop throws it, and has the file repaired.
+            failure = met;
+        }
+    }
+
+    void finishArrival() {
+        if (failure != null) {
+            throw failure;
+        }
+        if (atArrival != null) {
+            search(atArrival);
+            atArrival = null;
+        }
+    }
+
+    /** The places of the rows that are near a stored attempt. */
+    BitSet search(IdHistory history) {
+        if (attempts.isEmpty()) {
+            for (AttemptRows row = rows.again(); row.next(); ) {
+                attempts.add(row.toAttempt());
+            }
+        }
+        if (searchedTo < history.endPosition()) {
+            near.or(history.nearStored(attempts, searchedTo));
+            searchedTo = history.endPosition();
+        }
+        return near;
+    }
+}
