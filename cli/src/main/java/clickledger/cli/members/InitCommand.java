@@ -1,5 +1,8 @@
 package clickledger.cli.members;
 
+import clickledger.core.model.Partitions;
+import clickledger.cluster.config.Setting;
+import java.util.HashMap;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.NewCluster;
@@ -31,6 +34,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "init", description = "Create the configuration and certificates of a cluster on separate machines.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class InitCommand implements Callable<Integer> {
+    /** None can be added later. So many serve thirty nodes, and spread evenly over 3, 4, 6 and 12. */
+    private static final int LEDGER_SHARDS = 12;
+
     @Spec
     CommandSpec command;
 
@@ -93,8 +99,16 @@ public final class InitCommand implements Callable<Integer> {
         return backup == null ? start : "clickledger restore --from BACKUP --config DIR && " + start;
     }
 
+    private Map<String, String> settings() {
+        Map<String, String> settings = new HashMap<>(creation.settings);
+        if (backup == null && !settings.containsKey(Setting.SHARDS.name())) {
+            settings.putIfAbsent(Setting.LEDGER_SHARDS.name(), Integer.toString(Math.clamp(nodes.size(), LEDGER_SHARDS, Partitions.COUNT)));
+        }
+        return settings;
+    }
+
     private NewCluster found(List<Member> members) throws IOException {
-        NewCluster fresh = NewCluster.of(members, creation.settings, creation.manualClock, false);
+        NewCluster fresh = NewCluster.of(members, settings(), creation.manualClock, false);
         if (backup == null ? snapshot != null : creation.manualClock != null) {
             throw new ConfigException("--snapshot needs --from-backup, and a backup brings its own kind of clock");
         }
