@@ -1,8 +1,5 @@
 package clickledger.cli.members;
 
-import clickledger.core.model.Partitions;
-import clickledger.cluster.config.Setting;
-import java.util.HashMap;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.NewCluster;
@@ -13,12 +10,15 @@ import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Tolerance;
+import clickledger.core.model.Partitions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -102,7 +102,9 @@ public final class InitCommand implements Callable<Integer> {
     private Map<String, String> settings() {
         Map<String, String> settings = new HashMap<>(creation.settings);
         if (backup == null && !settings.containsKey(Setting.SHARDS.name())) {
-            settings.putIfAbsent(Setting.LEDGER_SHARDS.name(), Integer.toString(Math.clamp(nodes.size(), LEDGER_SHARDS, Partitions.COUNT)));
+            settings.putIfAbsent(
+                    Setting.LEDGER_SHARDS.name(),
+                    Integer.toString(Math.clamp(nodes.size(), LEDGER_SHARDS, Partitions.COUNT)));
         }
         return settings;
     }

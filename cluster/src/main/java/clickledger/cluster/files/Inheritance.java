@@ -1,7 +1,9 @@
 package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -100,8 +102,10 @@ public final class Inheritance {
     }
 
     private CompletableFuture<List<FileRef>> walk(List<ShardFolder> kin, List<FileRef> listed, boolean urgent) {
-        FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, own.pace());
-        FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, own.pace()));
+        // What clicks wait for doesn't queue behind the node's other copies.
+        Pacer.Pace pace = urgent ? own.services().copyPace().another().until(run::hasEnded) : own.pace();
+        FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, pace);
+        FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, pace));
         walk.isCopying = true;
         return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named.file(), urgent))
                 .thenApply(_ -> walk.lostFiles());
@@ -167,7 +171,7 @@ public final class Inheritance {
 
     private CompletableFuture<Boolean> linkOrCopy(
             FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
-        return link(kin, file)
+        return link(kin, file, parents.pace())
                 .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : copy(parents, file, urgent))
                 .thenCompose(here -> run.loop.blocking(() -> {
                     if (here && ArchiveNames.segmentOf(file.name()).isPresent()) {
@@ -178,16 +182,17 @@ public final class Inheritance {
     }
 
     /** Where this node has the parent or a sibling too, the child's file takes no room. */
-    private CompletableFuture<Boolean> link(List<ShardFolder> kin, FileRef file) {
+    private CompletableFuture<Boolean> link(List<ShardFolder> kin, FileRef file, Pacer.Pace pace) {
         if (kin.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
-        return new FileCheck(run.loop, kin.getFirst(), own.pace())
+        return new FileCheck(run.loop, kin.getFirst(), pace)
                 .isIntact(file)
                 .thenCompose(intact -> run.loop.blocking(
                         () -> intact && store.link(file.name(), kin.getFirst().pathOf(file.name()))))
-                .thenCompose(linked ->
-                        linked ? CompletableFuture.completedFuture(true) : link(kin.subList(1, kin.size()), file));
+                .thenCompose(linked -> linked
+                        ? CompletableFuture.completedFuture(true)
+                        : link(kin.subList(1, kin.size()), file, pace));
     }
 
     private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {
@@ -200,10 +205,27 @@ public final class Inheritance {
                                 Refusal.Code.OVERLOADED,
                                 "node " + self + " has no room above disk.reserve for " + folder.shard());
                     }
-                    return parents.borrowFromAny(file, self);
+                    return parents.borrowFromAny(
+                            file, firstSource(parents.folder().shard(), file, urgent));
                 })
                 .thenCompose(search ->
                         search.copied() ? CompletableFuture.completedFuture(search) : own.borrowFromAny(file, 0))
                 .thenApply(FileCopier.Search::copied);
+    }
+
+    /** Otherwise all children would copy from the node with the lowest id. A replica that only stores gets the newest files late. */
+    private int firstSource(ShardId parent, FileRef file, boolean urgent) {
+        int self = own.services().self();
+        Map<Integer, ReplicaReport> replicas = own.services().peers().replicas(parent);
+        List<Integer> able = replicas.entrySet().stream()
+                .filter(replica -> urgent
+                        ? replica.getValue().computes()
+                        : replica.getValue().serving())
+                .map(Map.Entry::getKey)
+                .filter(node -> !own.services().peers().avoided().contains(node))
+                .toList();
+        return able.isEmpty() || replicas.containsKey(self)
+                ? self
+                : able.get(Math.floorMod(self + file.crc32c(), able.size()));
     }
 }

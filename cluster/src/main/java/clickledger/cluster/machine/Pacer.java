@@ -22,6 +22,11 @@ public final class Pacer {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    /** Of the same rate, for work that must not wait behind this one's. */
+    public Pacer another() {
+        return new Pacer(loop, bytesPerSecond);
+    }
+
     public Pace until(BooleanSupplier cancelled) {
         return bytes -> {
             if (cancelled.getAsBoolean()) {

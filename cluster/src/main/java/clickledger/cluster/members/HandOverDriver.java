@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class HandOverDriver {
     private static final Logger LOG = LoggerFactory.getLogger(HandOverDriver.class);
     private static final long TIMEOUT_MS = 5000;
-    private static final long POLL_MS = 20;
+    private static final long POLL_MS = 8;
     private static final long LONGEST_POLL_MS = 1000;
 
     /** A checkpoint that no other replica confirms is stored after 20 s and a replay. */

@@ -11,18 +11,23 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import clickledger.raft.MemberId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Looks after the click shards that are not born yet, for one term of the control leader. It founds their groups, has each copy its
- * parent's files long before its turn, and has those that are no longer wanted delete them again.
+ * parent's files before its turn, and has those that are no longer wanted delete them again.
  */
 final class Nursery {
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
     private static final long WARM_EVERY_MS = 5000;
+
+    /** The parent's nodes give every copy, and serve clicks meanwhile. More at once would end no sooner. */
+    private static final int WARMING_A_PARENT = 2;
 
     private final ControlContext control;
     private final ReplicaContext context;
@@ -62,10 +67,12 @@ final class Nursery {
         growth.founded().forEach(this::tellFounders);
         if (warming.isDone() && context.loop().elapsedMs() >= warmAtMs) {
             warmAtMs = context.loop().elapsedMs() + WARM_EVERY_MS;
+            Map<ShardId, Integer> byParent = new HashMap<>();
             // The first is the driver's, which must not find it busy with an older copy.
             warming = driver.warm(forecast.stream()
                     .skip(1)
                     .filter(plan -> growth.hasFounded(plan.child()) && map.has(plan.parent()))
+                    .filter(plan -> byParent.merge(plan.parent(), 1, Integer::sum) <= WARMING_A_PARENT)
                     .toList());
             growth.founded().stream()
                     .map(Growth.Founded::shard)

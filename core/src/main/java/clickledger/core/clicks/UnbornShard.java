@@ -12,6 +12,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class UnbornShard implements Replica {
     private static final long COPY_TIMEOUT_MS = 4000;
     private static final long PAUSE_MS = 500;
+    private static final long WRITE_PATIENCE_MS = 500;
+    private static final int MAX_WAITING_WRITES = 256;
 
     /** A node that has the file may only be restarting, and a rebuild can take long. */
     private static final int TRIES_BEFORE_REBUILDING = 40;
@@ -31,6 +34,7 @@ final class UnbornShard implements Replica {
     private final ReplicaContext context;
     private final ClickShard.Builder parts;
     private final IdIndex.Warming ids;
+    private final ArrayDeque<CompletableFuture<Replica>> waiting = new ArrayDeque<>();
     private CompletableFuture<Done> copy = CompletableFuture.completedFuture(Done.DONE);
     private HandOver.@Nullable Inherit copied;
     private volatile List<Birth> births = List.of();
@@ -90,10 +94,9 @@ final class UnbornShard implements Replica {
             case HandOver.Warm warm
             when !hasOpened() -> spread(new HandOver.Inherit(warm.parent(), warm.seed(), false));
             case HandOver.Inherit inherit when !hasOpened() -> copy(inherit);
+            case StoreAttempts write when leading && waiting.size() < MAX_WAITING_WRITES -> onceBorn(write);
             case HandOver.Disinherit _ when !hasOpened() && copy.isDone() -> disinherit();
-            default ->
-                CompletableFuture.failedFuture(
-                        new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " is taking over its click ids"));
+            default -> CompletableFuture.failedFuture(notYet());
         };
     }
 
@@ -103,6 +106,22 @@ final class UnbornShard implements Replica {
         if (born != null) {
             born.close();
         }
+    }
+
+    /** A refused write would come again only after a pause, which grows with each try. */
+    private CompletableFuture<?> onceBorn(StoreAttempts write) {
+        CompletableFuture<Replica> opened = new CompletableFuture<>();
+        waiting.add(opened);
+        context.loop().schedule(WRITE_PATIENCE_MS, () -> {
+            if (opened.completeExceptionally(notYet())) {
+                waiting.removeIf(CompletableFuture::isDone);
+            }
+        });
+        return opened.thenCompose(shard -> shard.handle(write));
+    }
+
+    private Refusal notYet() {
+        return new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " is taking over its click ids");
     }
 
     private boolean hasOpened() {
@@ -183,6 +202,9 @@ final class UnbornShard implements Replica {
             born = opened;
             if (leading) {
                 opened.leadershipChanged(true);
+            }
+            while (!waiting.isEmpty()) {
+                waiting.remove().complete(opened);
             }
         }));
     }
