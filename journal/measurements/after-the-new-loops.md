@@ -1,7 +1,18 @@
 # Speed after the new loops, columns and storing replicas
 
 All runs were on a 32-core AMD EPYC virtual machine that ran nothing else, and all were exact in 300 advertisers. Each build used its own generator, so only the newer one had waiting voids.
-[The manual](../../docs/benchmarks.md#against-030) has the main table. Its saturated row is of ec314c5f, and the others of 57b8584b.
+They alternated, three runs each, both primed, with `--uneven`, a new seed, 35 to 40 s of warm-up and 15 to 20 s measured. The saturated row, in which both fell behind,
+is of ec314c5f, and the others of 57b8584b.
+
+| options | | 0.3.0 | this version |
+|---|---|---|---|
+| `--rate 3600000` | Confirmed, million/s | 2.09, 2.57, 2.20 | 3.01, 3.58, 3.58 |
+| | CPU, µs | 4.5, 3.5, 4.4 | 3.0, 2.7, 2.7 |
+| `--rate 2400000` | p99, ms | 1,202, 78, 285 | 32, 35, 32 |
+| | CPU, µs | 3.9, 3.6, 3.8 | 2.9, 3.1, 2.8 |
+| `--rate 250000` | p99, ms | 18.1, 17.7, 18.2 | 9.8, 10.2, 9.7 |
+| | CPU, µs | 9.0, 8.5, 9.2 | 8.1, 9.6, 8.4 |
+| | Freshness p99, s | 9.4, 9.4, 9.4 | 2.0, 2.0, 2.0 |
 
 Before that work, the fixes and the host's redesign (278730f8) took 3.8, 4.1 and 4.1 µs at 2.2 million a second, against 4.8, 3.9 and 3.4 for 0.3.0. That is within the noise.
 
