@@ -32,6 +32,12 @@ Reading both copies before each deletion was weighed and left out: every replica
 | Growth from three shards to five, and a fourth node, after offloading | The same answers |
 | A backup into an earlier folder and into a bucket; a restore of the second on the same prefix | The same answers |
 
+## Five years against 400 days
+
+The target was a node's disk and rebuild within 1.5 times. [One run](../../docs/benchmarks.md#five-years) gave 1.05 times the files and 0.77 times the rebuild, but 3.3 times the bytes.
+The rebuild copied 130 to 230 small files a second on a busy disk, so its ratio is mostly noise. The bytes miss the target as measured: the scenario's recent files are tiny, while its manifests
+have their full size. By the sizing formula, the 570 MB would be added to about 1 TB. Full-size invoices, which also stay, were not measured.
+
 ## Left open
 
 A shard that has logged under 32 MiB since an offloaded day still has that day in its log, and a new replica replays it. With both buckets hung, such a rebuild
