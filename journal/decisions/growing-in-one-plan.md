@@ -20,7 +20,7 @@ Only the chosen ones were built.
 | A plan is called off | The child deletes its files and fingerprints. Its empty group stays | Deleting the group. Nodes that were down would keep the old one, which could elect a leader beside a new group of that name, and both could open |
 | Inherited files in a backup | One copy for each shard, for now | One copy in its storer's folder. It was built and taken back: the simulation's audit of backups demands each file in its shard's folder, and failed 9 of 13 runs. It needs that audit to learn the layout, and a test of shards that copy one file at once |
 | Memory | Each second, a node divides it among the click replicas that it runs. A table over its new budget spills at its next checkpoint | Restarts |
-| Ledger shards | A setting of their own. Twelve are advised, which spread evenly over 3, 4, 6 and 12 nodes | One a node, since none can be added. An earlier, thin profile gave 0.25 µs an attempt, by which each of three would need a whole core at 12.5 million/s. That limit is an estimate, and was not measured |
+| Ledger shards | A setting of their own. `init` creates twelve, which spread evenly over 3, 4, 6 and 12 nodes | One a node, since none can be added. |
 
 **Fingerprints outside a shard's range are not dropped.** A locator holds a keyed hash and no key, so filtering means reading a day's ids from the archive. Both shards also mend all ids of their histories. They expire after a day, and the budget holds meanwhile.
 
@@ -36,6 +36,38 @@ One run each, with three replicas, twelve ledger shards and one `nodes add --sha
 
 **The aim of 100 ms is missed.** Nearly every request of 100 clicks has an id in the range that pauses. The first openings were the slowest, probably because a cold JVM becomes the leader.
 
+## Shortening the pause
+
+Between fence and opening, a segment is written, copied, checked and listed, a checkpoint is compared and stored, and the child copies the rest and logs it. With almost no rows that took 93 to 158 ms on a busy machine.
+Twenty-seven pauses of 190 ms are 5% of a growth, so they set its p99. Reading the code showed these further waits, which are gone:
+
+| was | is |
+|---|---|
+| Every child copied from the parent's node with the lowest id | The files are spread over its replicas |
+| All children warmed at once, again every 5 s | Each parent's next two do |
+| The copy after the fence queued in the node's `copy.rate` | It has that rate to itself |
+| The child refused writes, whose retries came up to 200 ms apart | It holds them until it opens |
+| The driver looked for the seed every 20 ms or more | It begins at 8 ms |
+
+**Their gain is not measured.** One pair of runs on an overloaded machine showed only noise: openings of 54 to 152 ms before, and 54 to 464 ms after. We don't expect 100 ms from them.
+That needs a child that opens from the parent's log, or a gateway that answers the other clicks of a batch first. Resting between hand-overs would lower the p99 and delay as many clicks, so it was not built.
+
+## How many ledger shards
+
+Three nodes on ten cores, alternately, for 10 s after a warm-up of 15 or 22 s. So the JVMs were not fully warm. All runs were exact.
+
+| | 3 ledger shards | 12 |
+|---|---|---|
+| Cores at 25,000/s | 1.81, 1.84, 1.69 | 1.89, 1.97, 1.64 |
+| Its p99, ms | 7.4, 7.1, 8.1 | 8.6, 8.8, 7.2 |
+| Million/s taken of 5 offered | 2.44, 2.63, 2.79 | 2.51, 2.68, 2.64 |
+| The watermark's lag at the end of that, s | 8.6, 5.9, 8.4 | 3.9, 3.9, 4.1 |
+
+So `init` creates twelve. Clusters on one machine, those of `bench` too, keep one a node.
+
+In one run, a single ledger shard held 1 million attempts/s with a freshness p99 of 9.2 s, and got 0.31 rows an attempt. In `LedgerBenchmark` a row takes 239 ns, or 341 ns with no skew. That is 0.1 µs an attempt, where a thin profile had
+suggested 0.25. So three shards would fill their threads near 30 million/s. They were not driven that far.
+
 ## What it uncovered
 
-A recorded run from 3 to 12 nodes, with a kill, a lost disk, a partition, a pause and a day's cut, broke one check: on the manual clock, two rows behind a fence were stamped 1 ms ahead of the cluster's time. That is still open, so the run is not yet a test.
+A recorded run from 3 to 12 nodes, with a kill, a lost disk, a partition, a pause and a day's cut, broke one check: on the manual clock, two rows behind a fence were stamped 1 ms ahead of the cluster's time. [That is mended](../bugs/hand-over-edges.md).
