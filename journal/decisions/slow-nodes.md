@@ -50,6 +50,30 @@ still at work. Every run was exact. The aim of 250,000/s with 5,000 reads/s was 
 | Slow disk | **never** | 651 | 1,428 |
 | Overload: 900,000/s offered for 30 s, plain HTTP | nobody was | | |
 
+## Loss, found sooner
+
+The long cases above waited for the first lost probe. Ten probes a second on each link meet a loss of 2% about every 0.6 s on five nodes, and every 1.25 s on three. A node now sends about 80 a second, however few links it has.
+Seconds until it is avoided, over 100 seeds: median, worst, and how many took over 5.
+
+| probes | five nodes | three |
+|---|---|---|
+| Ten a second on each link | 3.5; 6.0; 5 | 4.0; 9.5; 14 |
+| **77 a second in all** | 3.0; 4.5; 0 | 3.5; 4.5; 0 |
+| 125 | 3.0; 4.0; 0 | 3.0; 4.6; 0 |
+
+A link has one probe under way, so a long round trip allows few. With 30 ms on a crowded machine, real nodes took 9 s in one run before the change, and over 20 s in one after it.
+
+## A starved node
+
+On separate machines, a node beside 64 busy loops was never avoided. Its answers take tens of milliseconds, which is seldom three times what a noisy network gives its peers.
+Probes now also carry how long the node's loop waits for a core, by Linux's count. We divide that by the loop's work. A share of the time would blame the busiest of equally crowded nodes, and clear a node once it is idle.
+
+On one machine, 16 busy loops raised it from 20 ms for each 10 ms of work to about 150, beside the peers' 37. The node was avoided after 2.9 s. On five machines that took 5 s, and
+the writes' p99 was 32, 157 and 43 ms in three runs.
+
+That count leaves out what a host takes from a virtual machine. On thirty machines, one that lost 1.9 of its 4 cores was avoided, cleared once idle, and given a lead again. It then fell seconds behind, and was not avoided for 80 s.
+Its own work probably excused it. That is not mended.
+
 ## What failed
 
 - **The longest round trips hide a delay while all cores are busy.** The first real run needed 11.7 s. The shortest ones are now compared too.
