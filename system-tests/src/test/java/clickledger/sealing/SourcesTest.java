@@ -126,6 +126,9 @@ class SourcesTest {
                                 folder.resolve("audit").toString())
                         .err())
                 .contains("holds a full export");
+        assertThat(run("export", "--period", "2027-01-08", "--into", warehouse.toString())
+                        .err())
+                .contains("of the ledger only");
     }
 
     @Test

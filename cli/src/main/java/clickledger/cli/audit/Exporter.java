@@ -55,6 +55,9 @@ final class Exporter {
     Exported exportTo(Path path, List<Path> neighbours) throws IOException, InterruptedException {
         Response document = fetchSeal();
         SealedPeriod seal = SealedPeriod.parse(document.body());
+        if (Files.exists(path.resolve("ledger"))) {
+            throw new IOException(path + " holds an export of the ledger only; give a full one a folder of its own");
+        }
         try (ExportFolder folder = new ExportFolder(path, document.body(), neighbours)) {
             ExportWriter writer = new ExportWriter(folder);
             List<Callable<ShardId>> parts = new ArrayList<>();
