@@ -26,6 +26,13 @@ final class Downloads {
         return cluster.client().readTimeout(TIMEOUT).open();
     }
 
+    static void saveCsv(ClusterOptions cluster, QueryString query, @Nullable Path file, Output output)
+            throws IOException {
+        try (ClickLedgerClient client = open(cluster)) {
+            save(client.download(query.text(), CSV), file, output);
+        }
+    }
+
     /** Without a file, it goes to standard output. */
     static void save(byte[] content, @Nullable Path file, Output output) throws IOException {
         if (file == null) {

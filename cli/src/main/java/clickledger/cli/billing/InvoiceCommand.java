@@ -19,11 +19,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code clickledger invoice}. */
-@Command(name = "invoice", description = "Show, print, list and export invoices.")
+@Command(name = "invoice", description = "Show, print, list and export invoices, and sum them by month or by reason.")
 public final class InvoiceCommand {
     static final String PERIOD = "A sealed period, such as 2027-01-05.";
     static final String ADVERTISER = "The advertiser's id.";
 
+    private static final String MONTH = "A month, such as 2027-01.";
     static final String TO = "Write to this file (standard output).";
 
     enum Format {
@@ -102,6 +103,46 @@ public final class InvoiceCommand {
                 invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice, digits)));
             });
         }
+    }
+
+    @Command(name = "statement", description = "Show one advertiser's invoices of a month, and their sum.")
+    void statement(
+            @Parameters(paramLabel = "MONTH", description = MONTH) String month,
+            @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            JsonNode statement = client.get(QueryString.of("/v1/advertisers/%s/statements/%s", advertiser, month)
+                    .text());
+            output.report(statement, _ -> {
+                int digits = Wording.currencyDigits(client);
+                output.line("%s", Wording.statement(statement, digits));
+                statement.get("invoices").forEach(invoice -> output.line("  %s", Wording.invoice(invoice, digits)));
+            });
+        }
+    }
+
+    @Command(
+            name = "statements",
+            description = "Write every advertiser's sums of a month, as CSV. The last row is a control total.")
+    void statements(
+            @Parameters(paramLabel = "MONTH", description = MONTH) String month,
+            @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        Downloads.saveCsv(cluster, QueryString.of("/v1/months/%s/statements.csv", month), file, output);
+    }
+
+    @Command(name = "journal", description = "Write a period's sums by service day and reason, as CSV.")
+    void journal(
+            @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
+            @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        Downloads.saveCsv(cluster, QueryString.of("/v1/periods/%s/journal.csv", period), file, output);
     }
 
     @Command(name = "export", description = "Write all invoices of a period. The last row is a control total.")

@@ -2,7 +2,6 @@ package clickledger.cli.billing;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
-import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -30,13 +29,7 @@ public final class SourcesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Downloads.save(
-                    client.download(
-                            QueryString.of("/v1/periods/%s/sources.csv", period).text(), Downloads.CSV),
-                    file,
-                    output);
-        }
+        Downloads.saveCsv(cluster, QueryString.of("/v1/periods/%s/sources.csv", period), file, output);
         return 0;
     }
 }

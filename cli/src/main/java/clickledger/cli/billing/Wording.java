@@ -65,20 +65,37 @@ public final class Wording {
     }
 
     static String invoice(JsonNode invoice, int currencyDigits) {
-        String currency = text(invoice, "currency");
-        BigDecimal due = new BigDecimal(invoice.get("amount_due").bigIntegerValue(), currencyDigits);
-        return "invoice %s of %s for advertiser %s: %s; due %s %s; series %s"
+        return "invoice %s of %s for advertiser %s: %s; series %s"
                 .formatted(
                         text(invoice, "number"),
                         text(invoice, "period"),
                         text(invoice, "advertiser_id"),
-                        figures(invoice)
-                                + (invoice.path("credit_count").longValue(0) == 0
-                                        ? ""
-                                        : ", less credits of " + money(invoice, "credits_micros")),
-                        Money.format(due),
-                        currency,
+                        bill(invoice, invoice.path("credit_count").longValue(0) > 0, currencyDigits),
                         text(invoice, "series"));
+    }
+
+    static String statement(JsonNode statement, int currencyDigits) {
+        return "statement of %s for advertiser %s: %s; %s"
+                .formatted(
+                        text(statement, "month"),
+                        text(statement, "advertiser_id"),
+                        bill(
+                                statement,
+                                statement
+                                                .get("credits_micros")
+                                                .bigIntegerValue()
+                                                .signum()
+                                        != 0,
+                                currencyDigits),
+                        statement.get("final").booleanValue()
+                                ? "final"
+                                : "not final, since the month has unsealed days");
+    }
+
+    private static String bill(JsonNode sums, boolean hasCredits, int currencyDigits) {
+        BigDecimal due = new BigDecimal(sums.get("amount_due").bigIntegerValue(), currencyDigits);
+        return figures(sums) + (hasCredits ? ", less credits of " + money(sums, "credits_micros") : "") + "; due "
+                + Money.format(due) + " " + text(sums, "currency");
     }
 
     static String line(JsonNode line) {

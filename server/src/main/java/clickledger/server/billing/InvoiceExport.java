@@ -5,6 +5,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
@@ -132,7 +133,7 @@ final class InvoiceExport {
                         amount(amountDue),
                         rows,
                         ClusterSpec.seriesOf(seal.clusterId()),
-                        sealedCredits())));
+                        sealedCredits(seal, credited))));
     }
 
     Download lines() {
@@ -181,7 +182,7 @@ final class InvoiceExport {
                         null,
                         null,
                         seal.currency(),
-                        sealedCredits(),
+                        sealedCredits(seal, credited),
                         null,
                         null,
                         null,
@@ -190,10 +191,10 @@ final class InvoiceExport {
     }
 
     /** The sum of the credits in the rows, if it is the seal's. */
-    private BigInteger sealedCredits() {
+    static BigInteger sealedCredits(Seal seal, CreditSum credited) {
         if (!credited.equals(seal.creditSum())) {
-            throw new IllegalStateException(
-                    "the credits of " + period + " add up to " + credited + ", which is not what was sealed");
+            throw new IllegalStateException("the credits of " + BillingCalendar.name(seal.period()) + " add up to "
+                    + credited + ", which is not what was sealed");
         }
         return credited.micros();
     }
@@ -272,11 +273,19 @@ final class InvoiceExport {
     }
 
     private byte[] end(List<String> columns, List<@Nullable Object> control) {
-        if (total.clicks() != seal.clicks() || !total.costMicros().equals(seal.costMicros())) {
-            throw new IllegalStateException(
-                    "the invoices of " + period + " add up to " + total + ", which is not what was sealed");
-        }
+        requireSealed(List.of(seal), total.clicks(), total.costMicros());
         return render(columns, List.of(control));
+    }
+
+    static void requireSealed(List<Seal> seals, long clicks, BigInteger costMicros) {
+        if (clicks != seals.stream().mapToLong(Seal::clicks).sum()
+                || !costMicros.equals(seals.stream().map(Seal::costMicros).reduce(BigInteger.ZERO, BigInteger::add))) {
+            throw new IllegalStateException("the rows of "
+                    + seals.stream()
+                            .map(seal -> BillingCalendar.name(seal.period()))
+                            .toList() + " add up to " + clicks + " clicks and " + costMicros
+                    + " micros, which is not what was sealed");
+        }
     }
 
     private byte[] render(List<String> columns, List<List<@Nullable Object>> page) {

@@ -27,7 +27,7 @@ public final class Download implements Reply.Chunks {
         return this;
     }
 
-    /** Adds a list. Its pages are rendered one after another, off the network threads. */
+    /** Adds a list. Its pages are rendered one after another, off the network threads, each before it is asked for its cursor. */
     public <P> Download add(
             Function<@Nullable String, CompletableFuture<P>> read,
             Function<P, @Nullable String> nextCursor,

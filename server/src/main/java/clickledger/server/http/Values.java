@@ -6,6 +6,7 @@ import com.ethlo.time.LeapSecondException;
 import com.ethlo.time.MutableDateTimeBuffer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -145,6 +146,13 @@ public final class Values {
         } catch (DateTimeException | ArithmeticException e) {
             throw Problem.invalid(field + " must be a date such as 2027-01-05, not " + quote(text));
         }
+    }
+
+    public static YearMonth month(String field, String text) {
+        if (!text.matches("\\d{4}-(0[1-9]|1[0-2])")) {
+            throw Problem.invalid(field + " must be a month such as 2027-01, not " + quote(text));
+        }
+        return YearMonth.parse(text);
     }
 
     /** The constant whose name, in lower case, is the text. */

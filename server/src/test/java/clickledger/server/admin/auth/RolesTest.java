@@ -40,6 +40,9 @@ class RolesTest {
             GET /v1/periods/{period}/invoices/{advertiser}: advertiser finance operator
             GET /v1/advertisers/{advertiser}/invoices: advertiser finance operator
             GET /v1/periods/{period}/invoices/{advertiser}/print: advertiser finance operator
+            GET /v1/advertisers/{advertiser}/statements/{month}: advertiser finance operator
+            GET /v1/months/{month}/statements.csv: finance operator
+            GET /v1/periods/{period}/journal.csv: finance operator
             GET /v1/periods/{period}/invoices.csv: finance operator
             GET /v1/periods/{period}/invoices.ndjson: finance operator
             GET /v1/periods/{period}/lines.csv: finance operator

@@ -1,0 +1,135 @@
+package clickledger.server.billing;
+
+import clickledger.core.credits.Credit;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CreditSum;
+import clickledger.core.ledger.ExportedRows;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.Sum;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Seal;
+import clickledger.server.billing.CreditRoutes.CreditLine;
+import clickledger.server.http.Caller;
+import clickledger.server.http.Csv;
+import clickledger.server.http.Download;
+import clickledger.server.http.NodeServices;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a sealed period bills, by service day and reason, as CSV. No row is written unless all add up to the seal. */
+final class JournalExport {
+    private static final int PAGE_ROWS = 10_000;
+    private static final List<String> COLUMNS = List.of(
+            "type",
+            "period",
+            "service_period",
+            "reason",
+            "currency",
+            "clicks",
+            "voided",
+            "cost_micros",
+            "credits_micros",
+            "rows");
+
+    private record CreditKey(@Nullable LocalDate servicePeriod, Credit.Kind kind) {}
+
+    private final NodeServices node;
+    private final Seal seal;
+    private final BillingCalendar calendar;
+    private final Map<Integer, Map<Reason, Sum>> days = new TreeMap<>();
+    private final Map<CreditKey, CreditSum> credits =
+            new TreeMap<>(Comparator.comparing((CreditKey key) -> String.valueOf(key.servicePeriod()))
+                    .thenComparing(CreditKey::kind));
+
+    JournalExport(NodeServices node, Seal seal) {
+        this.node = node;
+        this.seal = seal;
+        calendar = node.spec().calendar();
+    }
+
+    Download download(Caller caller) {
+        Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS)));
+        for (ShardId shard : node.shardMap().ledgerShards()) {
+            download.add(
+                    cursor -> node.ask(shard, new Sealing.ExportEntries(seal.period(), new Page(PAGE_ROWS, cursor))),
+                    Sealing.ExportedEntries::nextCursor,
+                    this::addEntries);
+        }
+        if (seal.creditSum().count() > 0) {
+            download.add(
+                    cursor -> CreditPage.billed(node, caller, seal.period(), null, new Page(PAGE_ROWS, cursor)),
+                    CreditPage::nextCursor,
+                    this::addCredits);
+        }
+        return download.add(this::rows);
+    }
+
+    private byte[] addEntries(Sealing.ExportedEntries page) {
+        for (ExportedRows entries = new ExportedRows(page.rows()); entries.next(); ) {
+            Row entry = entries.row();
+            days.computeIfAbsent(calendar.periodOf(entry.windowStartMs()), _ -> new EnumMap<>(Reason.class))
+                    .computeIfAbsent(Reason.ofCode(entry.reason), _ -> new Sum())
+                    .add(entry);
+        }
+        return new byte[0];
+    }
+
+    private byte[] addCredits(CreditPage page) {
+        page.entries().stream()
+                .map(entry -> CreditLine.of(entry, calendar, true))
+                .forEach(line -> credits.merge(
+                        new CreditKey(line.servicePeriod(), line.kind()),
+                        CreditSum.of(line.amountMicros()),
+                        CreditSum::plus));
+        return new byte[0];
+    }
+
+    private byte[] rows() {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        days.forEach((day, reasons) -> reasons.forEach((reason, sum) ->
+                rows.add(row("clicks", LocalDate.ofEpochDay(day), reason, sum.amounts(), BigInteger.ZERO, null))));
+        credits.forEach(
+                (key, sum) -> rows.add(row("credits", key.servicePeriod, key.kind, Amounts.ZERO, sum.micros(), null)));
+        Amounts total = days.values().stream()
+                .flatMap(reasons -> reasons.values().stream())
+                .map(Sum::amounts)
+                .reduce(Amounts.ZERO, Amounts::plus);
+        InvoiceExport.requireSealed(List.of(seal), total.clicks(), total.costMicros());
+        BigInteger credited =
+                InvoiceExport.sealedCredits(seal, credits.values().stream().reduce(CreditSum.ZERO, CreditSum::plus));
+        rows.add(row("total", null, null, total, credited, rows.size()));
+        return Csv.rows(rows);
+    }
+
+    private List<@Nullable Object> row(
+            String type,
+            @Nullable LocalDate servicePeriod,
+            @Nullable Enum<?> reason,
+            Amounts sum,
+            BigInteger creditsMicros,
+            @Nullable Integer rowsAbove) {
+        return Arrays.asList(
+                type,
+                LocalDate.ofEpochDay(seal.period()),
+                servicePeriod,
+                reason,
+                seal.currency(),
+                sum.clicks(),
+                sum.voided(),
+                sum.costMicros(),
+                creditsMicros,
+                rowsAbove);
+    }
+}
