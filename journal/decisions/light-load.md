@@ -30,7 +30,7 @@ Now only a follower that stores is late, and a timer on the computing members' q
 That was with a fixed timer of 3 ms. It now follows the median commit, so that clusters across zones can gain too; that was not timed.
 
 **Separate runs showed no gain.** Four primed clusters ran at once on one disk of an otherwise quiet machine, six cores each, measured from 40 to 58 s.
-Uneven syncs probably kept the followers prompt, but that was not counted.
+We blamed uneven syncs. At 25,000/s [a later count](one-beat-and-packed-threads.md#what-a-light-load-sends) found that no click replica stored yet.
 
 | 82adff24b against ba0681b01, with the compilers | before | after |
 |---|---|---|
