@@ -42,7 +42,7 @@ A second profile, of eight shared cores that were far behind, had the same flat 
 Its collector's log showed something else. When pauses miss their goal of 15 ms, G1 shrinks the young generation, here from 700 MB to under 200. But those pauses were no shorter, so they only came more often.
 [A patch](../experiments/fixed-young-generation.patch) fixes the size, and starts markings at 60% of the heap, not 45%. The two options were not timed apart.
 
-The builds alternated on a quiet machine, 11d1b246 without and with the patch, offered 4.4 million/s. All runs were exact. The collector's figures are for three nodes' whole lives.
+The builds alternated on a quiet machine, 21c22e65 without and with the patch, offered 4.4 million/s. All runs were exact. The collector's figures are for three nodes' whole lives.
 
 `journal/experiments/thread_cpu.py PORT 0-9 10-21 4400000 --probe`
 
