@@ -17,10 +17,11 @@ parser.add_argument('--generators', required=True, type=int)
 parser.add_argument('--me', required=True, type=int, help='from 0; the generators follow the servers')
 parser.add_argument('--at', type=int, help='when the first run begins, in epoch seconds')
 parser.add_argument('--profiler', help="async-profiler's library")
-parser.add_argument('steps', nargs='+', help='wipe, start, stop, found, or a run: NAME,rate=N[,KEY=VALUE]...')
+parser.add_argument('steps', nargs='+', help='wipe, start, reboot, stop, found, or a run: NAME,rate=N[,KEY=VALUE]...')
 args = parser.parse_args()
 is_server = args.me < len(args.servers)
 config, admin, pid_file = args.work / 'config', args.work / 'admin', args.work / 'pid'
+run_folder = f'/dev/shm/clickledger-rig-{args.me}'
 RUN = dict(warm='30', seconds='30', gap='20', way='routing', reads='100', check='500', fault='', on='1', profile='', options='', urls='')
 
 
@@ -41,7 +42,8 @@ def stop(how=signal.SIGKILL):
 
 def wipe():
     stop()
-    shutil.rmtree(args.work, ignore_errors=True)
+    for folder in (args.work, run_folder):
+        shutil.rmtree(folder, ignore_errors=True)
     shutil.copytree(args.cluster / 'admin', admin)
     time.sleep(3)  # No new node may meet an old one.
 
@@ -59,8 +61,14 @@ def start():
     options = f"-Xlog:gc:file={args.results}/gc.log:utctime:filecount=0 {os.environ.get('NODE_OPTIONS', '')}"
     node = subprocess.Popen(['bash', '-c', 'ulimit -e 20; ulimit -n hard; exec "$@"', '-', args.program, 'node', '--config', config],
                             stdin=subprocess.DEVNULL, stdout=open(args.results / 'node.log', 'a'), stderr=subprocess.STDOUT,
-                            env={**os.environ, 'CLICKLEDGER_JAVA_OPTIONS': options})
+                            env={**os.environ, 'CLICKLEDGER_JAVA_OPTIONS': options, 'CLICKLEDGER_RUN_DIR': run_folder})
     pid_file.write_text(str(node.pid))
+
+
+def reboot():
+    stop()
+    shutil.rmtree(run_folder, ignore_errors=True)
+    start()
 
 
 def found():
@@ -123,7 +131,7 @@ def generate(name, run, at, begin, end):
     urls = ','.join('https://' + server for server in args.servers[:int(run['urls'] or len(args.servers))])
     command = [args.program, 'load', '--json', '--url', urls, '--ca', admin / 'ca.pem', '--token-file', next(admin.glob('*token')),
                '--scale', 1, '--rate', run['rate'], '--warm-up', run['warm'] + 's', '--duration', run['seconds'] + 's',
-               '--reads', run['reads'], '--check', run['check'], '--seed', at % 1_000_000 + 1, '--start', moment,
+               '--reads', run['reads'], *([] if run['check'] == 'all' else ['--check', run['check']]), '--seed', at % 1_000_000 + 1, '--start', moment,
                '--parts', args.generators, '--part', args.me - len(args.servers) + 1,
                *(['--routing'] if run['way'] == 'routing' else []), *run['options'].split()]
     options = os.environ.get('GENERATOR_OPTIONS', '') + f' -Xlog:gc:file={args.results}/{name}.gc:utctime'
@@ -142,7 +150,7 @@ at, loads = args.at, []
 for step in args.steps:
     name, *pairs = step.split(',')
     if not pairs:
-        dict(wipe=wipe, start=start, stop=stop, found=found)[name]()
+        dict(wipe=wipe, start=start, reboot=reboot, stop=stop, found=found)[name]()
         continue
     run = RUN | dict(pair.split('=', 1) for pair in pairs)
     begin = at + int(run['warm'])
