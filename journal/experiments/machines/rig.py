@@ -16,13 +16,14 @@ parser.add_argument('--servers', required=True, type=lambda text: text.split(','
 parser.add_argument('--generators', required=True, type=int)
 parser.add_argument('--me', required=True, type=int, help='from 0; the generators follow the servers')
 parser.add_argument('--at', type=int, help='when the first run begins, in epoch seconds')
+parser.add_argument('--turn', type=int, help='0 or 1, for two machines that share the first generator: one checks totals while the other sends')
 parser.add_argument('--profiler', help="async-profiler's library")
 parser.add_argument('steps', nargs='+', help='wipe, start, reboot, stop, found, or a run: NAME,rate=N[,KEY=VALUE]...')
 args = parser.parse_args()
 is_server = args.me < len(args.servers)
 config, admin, pid_file = args.work / 'config', args.work / 'admin', args.work / 'pid'
 run_folder = f'/dev/shm/clickledger-rig-{args.me}'
-RUN = dict(warm='30', seconds='30', gap='20', way='routing', reads='100', check='500', fault='', on='1', profile='', options='', urls='')
+RUN = dict(scale='1', warm='30', seconds='30', gap='20', way='routing', reads='100', check='500', fault='', on='1', profile='', options='', urls='')
 
 
 def pid():
@@ -130,7 +131,7 @@ def generate(name, run, at, begin, end):
     moment = datetime.datetime.fromtimestamp(at, datetime.timezone.utc).strftime('%Y-%m-%dT%H:%M:%SZ')
     urls = ','.join('https://' + server for server in args.servers[:int(run['urls'] or len(args.servers))])
     command = [args.program, 'load', '--json', '--url', urls, '--ca', admin / 'ca.pem', '--token-file', next(admin.glob('*token')),
-               '--scale', 1, '--rate', run['rate'], '--warm-up', run['warm'] + 's', '--duration', run['seconds'] + 's',
+               '--scale', run['scale'], '--rate', run['rate'], '--warm-up', run['warm'] + 's', '--duration', run['seconds'] + 's',
                '--reads', run['reads'], *([] if run['check'] == 'all' else ['--check', run['check']]), '--seed', at % 1_000_000 + 1, '--start', moment,
                '--parts', args.generators, '--part', args.me - len(args.servers) + 1,
                *(['--routing'] if run['way'] == 'routing' else []), *run['options'].split()]
@@ -147,7 +148,7 @@ def generate(name, run, at, begin, end):
 
 args.results.mkdir(parents=True, exist_ok=True)
 at, loads = args.at, []
-for step in args.steps:
+for number, step in enumerate(args.steps):
     name, *pairs = step.split(',')
     if not pairs:
         dict(wipe=wipe, start=start, reboot=reboot, stop=stop, found=found)[name]()
@@ -155,10 +156,11 @@ for step in args.steps:
     run = RUN | dict(pair.split('=', 1) for pair in pairs)
     begin = at + int(run['warm'])
     end = begin + int(run['seconds'])
-    if time.time() > at - 2:
-        print(f'{name} began late here, so it does not count')
-    seen = serve(name, run, begin, end) if is_server else generate(name, run, at, begin, end)
-    (args.results / f'{name}.machine').write_text(json.dumps(seen | dict(run=run, begin=begin, me=args.me, server=is_server)))
+    if args.turn in (None, number % 2):
+        if time.time() > at - 2:
+            print(f'{name} began late here, so it does not count')
+        seen = serve(name, run, begin, end) if is_server else generate(name, run, at, begin, end)
+        (args.results / f'{name}.machine').write_text(json.dumps(seen | dict(run=run, begin=begin, me=args.me, server=is_server)))
     at = end + int(run['gap'])
 for load in loads:
     load.wait()
