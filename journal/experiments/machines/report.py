@@ -36,7 +36,7 @@ def print_loads(loads, expected):
     for load, phase in zip(loads, phases):
         if load.get('check'):
             p99 = {key: round((phase.get(key) or {}).get('p99_ms', -1)) for key in ('reads', 'freshness', 'verdict_confirmation')}
-            print(f"  p99 of {p99}  failed reads {phase['failed_reads']}  check {json.dumps(load['check'])[:260]}")
+            print(f"  p99 of {p99}  reads' p50 {(phase['reads'] or {}).get('p50_ms')}  failed reads {phase['failed_reads']}  check {json.dumps(load['check'])[:260]}")
 
 
 def total(figures, pattern):

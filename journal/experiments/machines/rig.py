@@ -99,6 +99,11 @@ def fault(run, begin, end):
         start()
     elif str(args.me) in run['on'].split('+'):
         probes.sleep_until(begin - 5)
+        if run['fault'] == 'empty':
+            probes.sleep_until(begin + 5)
+            stop()
+            shutil.rmtree(args.work / 'data')
+            reboot()
         if run['fault'] == 'starve':
             loops = [subprocess.Popen(['sh', '-c', 'while :; do :; done']) for _ in range(16 * len(os.sched_getaffinity(0)))]
             probes.sleep_until(end)
@@ -156,7 +161,7 @@ for number, step in enumerate(args.steps):
     run = RUN | dict(pair.split('=', 1) for pair in pairs)
     begin = at + int(run['warm'])
     end = begin + int(run['seconds'])
-    if args.turn in (None, number % 2):
+    if args.turn in (None, number % 2) and time.time() < begin:
         if time.time() > at - 2:
             print(f'{name} began late here, so it does not count')
         seen = serve(name, run, begin, end) if is_server else generate(name, run, at, begin, end)
