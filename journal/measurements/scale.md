@@ -1,6 +1,6 @@
 # Scale: where each bottleneck was
 
-The figures that stand are in [sizing](../../docs/sizing.md#measured-on-separate-machines), with the machines. This page has the way there,
+The figures of release 0.2.0 are [on their own page](release-0.2.0-machines.md), with the machines. This page has the way there,
 and the worse runs. Every run that finished had exact totals. Each ran once, on shared hosts, and often beside another of our runs.
 
 **The machines are a large part of every figure.** Their network is a tunnel, which took about one of the four cores at full speed. Five

@@ -1,5 +1,7 @@
 # Five and thirty separate machines
 
+These are the first runs. [Later ones](release-0.4.0-machines.md) replace their figures.
+
 ## The questions
 
 On one machine a packet costs little, a round trip takes 0.1 ms, and all nodes are equally fast. So these need separate ones:

@@ -11,4 +11,6 @@ command, with its own `--me`. The servers come first, and the generators after t
 
 `wipe` deletes `--work`. `RUN` in `rig.py` lists a run's keys. Its `gap` must outlast the check of the totals: allow 35 s for 200 million attempts.
 `$NETWORK_DEVICE` names the device whose packets are counted. Gather the results, one folder a machine, and give their parent to `report.py`.
-[The journal](../../measurements/separate-machines.md) has the runs.
+With a spare generator and `--turn`, 12 s will do. [The journal](../../measurements/release-0.4.0-machines.md) has the runs.
+
+After a [power cut](../../measurements/power-loss.md), the step `reboot` clears the node's run folder and starts it. `freeze.py` stops a node at a chosen file, so that a cut can be aimed.
