@@ -1,5 +1,8 @@
 package clickledger.sealing;
 
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +57,24 @@ class SealingTest {
         assertThat(status().waitingFor()).containsExactly("its cut at 2027-07-02T01:00:00Z");
         advanceTo(CUT_MS);
         assertThat(status().state()).isEqualTo(State.SEALED);
+    }
+
+    @Test
+    void keepsAHeadStartWhileTheLastSegmentIsListedButNotForEver() {
+        ScriptedCluster late = new ScriptedCluster(SPEC) {
+            @Override
+            public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+                return node == 0 && request instanceof Recounting.Recount
+                        ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, Recounting.NOT_YET_ARCHIVED))
+                        : super.callNode(node, request, timeoutMs);
+            }
+        };
+        late.ask(new SetClock(CUT_MS));
+
+        late.loop.run(20_000);
+        assertThat(late.answered).noneMatch(Recounting.Recount.class::isInstance);
+        late.loop.run(20_000);
+        assertThat(late.ask(new GetPeriod(PERIOD)).state()).isEqualTo(State.SEALED);
     }
 
     @Test

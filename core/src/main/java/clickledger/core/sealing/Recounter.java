@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Recounter {
     private static final int NO_NODE = -1;
     private static final long PATIENCE_MS = 5000;
+
+    /** The other replicas most likely wait for the same listing, and have no head start. */
+    private static final long ARCHIVE_PATIENCE_MS = 30_000;
+
     private static final long POLL_TIMEOUT_MS = 5000;
     private static final long KEEP_TIMEOUT_MS = 10_000;
     private static final long FIRST_KEEP_PATIENCE_MS = 30_000;
@@ -126,12 +130,13 @@ final class Recounter {
                 return answer;
             }
             long nowMs = context.loop().elapsedMs();
+            Refusal refusal = Refusal.of(failure);
+            boolean awaitsArchive = String.valueOf(refusal.getMessage()).startsWith(Recounting.NOT_YET_ARCHIVED);
             if (failingSinceMs == null) {
                 failingSinceMs = nowMs;
-            } else if (nowMs - failingSinceMs > PATIENCE_MS) {
+            } else if (nowMs - failingSinceMs > (awaitsArchive ? ARCHIVE_PATIENCE_MS : PATIENCE_MS)) {
                 moveOn();
             }
-            Refusal refusal = Refusal.of(failure);
             throw new Refusal(refusal.code(), "node " + asked + ": " + refusal.getMessage());
         });
     }

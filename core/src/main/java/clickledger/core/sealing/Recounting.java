@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * period's cut. Lists may hold figures that are all zero.
  */
 public final class Recounting {
+    /** How a replica's refusal begins while its shard has yet to list the last segments before the cut. */
+    public static final String NOT_YET_ARCHIVED = "it is archived only up to ";
+
     private Recounting() {}
 
     /** A hint to count what is archived of the period so far, so that little is left at the cut. Answered at once. */

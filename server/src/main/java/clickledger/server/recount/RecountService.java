@@ -223,7 +223,7 @@ public final class RecountService implements AutoCloseable {
                     if (manifest.archivedThroughMs() < spec.calendar().cutMs(period)) {
                         throw new Refusal(
                                 Refusal.Code.UNAVAILABLE,
-                                "it is archived only up to " + Instant.ofEpochMilli(manifest.archivedThroughMs()));
+                                Recounting.NOT_YET_ARCHIVED + Instant.ofEpochMilli(manifest.archivedThroughMs()));
                     }
                     if (!manifest.missing().isEmpty()) {
                         throw new Refusal(
