@@ -49,8 +49,8 @@ Twenty-seven pauses of 190 ms are 5% of a growth, so they set its p99. Reading t
 | The child refused writes, whose retries came up to 200 ms apart | It holds them until it opens |
 | The driver looked for the seed every 20 ms or more | It begins at 8 ms |
 
-**Their gain is not measured.** One pair of runs on an overloaded machine showed only noise: openings of 54 to 152 ms before, and 54 to 464 ms after. We don't expect 100 ms from them.
-That needs a child that opens from the parent's log, or a gateway that answers the other clicks of a batch first. Resting between hand-overs would lower the p99 and delay as many clicks, so it was not built.
+**The aim is still missed.** With all five, three growths to thirty machines had a p99 of 224, 240 and 219 ms. The slowest confirmation fell from 1.1 s, in one run before, to 0.67 s.
+We expected the usual pause to shrink too, but its median stayed at 150 to 200 ms. None was timed alone. A p99 of 100 ms needs a child that opens from the parent's log, or a gateway that answers the other clicks of a batch first. Resting between hand-overs would lower the p99 and delay as many clicks, so it was not built.
 
 ## How many ledger shards
 

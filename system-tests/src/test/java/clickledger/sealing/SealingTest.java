@@ -1,8 +1,5 @@
 package clickledger.sealing;
 
-import clickledger.core.replica.Refusal;
-import clickledger.core.replica.Request;
-import java.util.concurrent.CompletableFuture;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,8 @@ import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.ListPeriods;
@@ -26,6 +25,7 @@ import clickledger.core.time.SetClock;
 import clickledger.recount.Hashing;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What the control shard does when the others lag or disagree. The simulation covers crashes and lost messages. */
@@ -65,7 +65,8 @@ class SealingTest {
             @Override
             public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
                 return node == 0 && request instanceof Recounting.Recount
-                        ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, Recounting.NOT_YET_ARCHIVED))
+                        ? CompletableFuture.failedFuture(
+                                new Refusal(Refusal.Code.UNAVAILABLE, Recounting.NOT_YET_ARCHIVED))
                         : super.callNode(node, request, timeoutMs);
             }
         };
