@@ -146,6 +146,10 @@ final class SimulatedFile {
                 int sectors = random.nextInt(syncedSize / SECTOR_BYTES, size / SECTOR_BYTES + 3);
                 resize(Math.max(syncedSize, sectors * SECTOR_BYTES));
             }
+            if (Arrays.equals(read(unsyncedFrom, size), Arrays.copyOf(syncedTail, size - unsyncedFrom))) {
+                // A write that has left no trace is no later sync.
+                unsyncedFrom = size;
+            }
         }
         sync();
     }
