@@ -4,5 +4,6 @@
 The files had the same bytes on all nodes, so the first guess, a changed locator, was wrong.
 
 The digest of a locator packed the segment's whole `SegmentInfo`, and backfill had given that record one more field. A null takes room when packed, so the two releases
-made different digests of equal states. The digest now packs a record of its own, which nothing else uses. The new field has a digest under another name, which only segments
-with backfilled rows have. No release had the bug.
+made different digests of equal states. The field is now marked `@Since(3)`, which leaves it out while it is null. No release had the bug.
+
+A first fix gave the digest a record of its own, and failed the same test: it named a field differently, and names are packed too.

@@ -51,27 +51,17 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
     /** Each replica mends its locators when it gets to it, so a mended one is not compared. */
     static List<StateDigest> digests(byte[] state) {
         Stored stored = Stored.parse(state);
-        List<Compared> unmended = stored.lines().stream()
+        List<StoredSegment> unmended = stored.lines().stream()
                 .filter(line -> Formats.mendsOf(line.locator().name()) == 0)
-                .map(Compared::of)
                 .toList();
         long open = stored.borders().firstKept() + stored.lines().size();
-        List<SegmentInfo> backfilled = stored.lines().stream()
-                .map(StoredSegment::info)
-                .filter(info -> info.backfilled() != null)
-                .toList();
-        return Stream.of(
-                        StateDigest.ofNewest(
-                                Derived.ID_INDEX,
-                                backfilled,
-                                info -> "the backfilled times of segment " + info.number()),
+        return Stream.concat(
                         StateDigest.ofNewest(
                                 Derived.ID_INDEX,
                                 unmended,
                                 line -> line.locator().name()),
                         Stream.of(StateDigest.ofPart(
                                 Derived.ID_INDEX, "the first position of segment " + open, stored.nextPosition())))
-                .flatMap(digests -> digests)
                 .toList();
     }
 
@@ -84,26 +74,6 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
     }
 
     private record StoredSegment(SegmentInfo info, int newIds, FileRef locator) {}
-
-    /** Nodes of two releases compare its packed bytes, so it must gain no field. */
-    private record Compared(Extent extent, int newIds, FileRef locator) {
-        private record Extent(
-                long number, long firstPosition, int attempts, int verdicts, long firstStampMs, long lastStampMs) {}
-
-        static Compared of(StoredSegment line) {
-            SegmentInfo info = line.info();
-            return new Compared(
-                    new Extent(
-                            info.number(),
-                            info.firstPosition(),
-                            info.attempts(),
-                            info.verdicts(),
-                            info.firstStampMs(),
-                            info.lastStampMs()),
-                    line.newIds(),
-                    line.locator());
-        }
-    }
 
     private record Stored(Borders borders, long nextPosition, List<StoredSegment> lines) {
         static Stored parse(byte[] state) {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.ids;
 
+import clickledger.core.io.Since;
 import clickledger.core.model.ClickRules;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ public record SegmentInfo(
         int verdicts,
         long firstStampMs,
         long lastStampMs,
-        @Nullable Backfilled backfilled) {
+        @Since(3) @Nullable Backfilled backfilled) {
     /** The event times between which a segment's backfilled rows lie, as far as they are valid. */
     public record Backfilled(long earliestMs, long latestMs) {}
 
