@@ -11,7 +11,7 @@ Three 4-core virtual machines kept their data and configuration on ext4, mounted
 One to three seconds later, [the rig](../experiments/machines) cleared the run folder and started the node. As a control, a line was appended to a file five times a second with no sync. No cut left a line of it.
 
 The routing generator sent 150,000 attempts/s with voids and reads, for four to five minutes, and repeated what was not confirmed. A billing day ended during each round.
-To aim a cut, each node was stopped at a chosen file, and lost its power up to 14 s later. Afterwards the generator compared every advertiser's figures with its own.
+To aim a cut, each node was stopped at a chosen file, and lost its power up to 23 s later. Afterwards the generator compared every advertiser's figures with its own.
 Then all clocks were set 25 h ahead, so that the second day was sealed too.
 
 ## Results
@@ -21,11 +21,14 @@ Then all clocks were set 25 h ahead, so that the second day was sealed too.
 | A | e7262a79 | 3, 6, 4 | Random moments | 35,573,498 |
 | B | e7262a79 | 2, 3, 6 | Five at the renaming of a log file to a spare. Six during a growth from 3 to 12 shards, four of them at a new shard's first checkpoint | 42,780,955 |
 | C | e7262a79 | 0, 0, 7 | Five within one seal: in the recount, the copying of its tables, and the invoices. The last of those and two more during a growth | 34,852,164 |
+| D | e0ecdcac | 1, 1, 5 | The invoices' draft, and its renaming. A log file's renaming. Two while new shards copied their parents' files | 31,966,904 |
 
 The expected clicks include the generator's 2,000 or so freshness probes, which cost nothing. The sealed cost was equal to the micro too, and no recount made an adjustment.
-The cluster resumed with no operator each time, and ended healthy. The exports of A and B passed `verify`; C's was not verified.
+The cluster resumed with no operator each time, and ended healthy. The exports of A, B and D passed `verify`; C's was not verified.
 
 Two of C's cuts were aimed at the invoices and hit the recount. It starts afresh after each cut, and under this load took over 25 s for 5 million attempts.
+Two of D's were aimed between a hand-over's fence and its opening, and came before the fence. No cut is known to have hit that interval.
+After two of D's cuts of all nodes, the logs show leaders for every click shard 9 s after the start. Its longest gap, 63 s, spans two stops and cuts in a row.
 
 ## What this can't show
 
