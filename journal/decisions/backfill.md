@@ -49,3 +49,18 @@ Its three-day outage on real nodes showed none of these. Each has a test now.
 | A void past its id's 200th verdict stopped waiting after a day | Reading |
 | A leader that had not yet heard of the upgrade's finish would have logged the rows without their name | Reading |
 | The check after a seal reported false mends, once a void or a backfilled row had left the index | 2 of 24 random histories |
+| A segment's new field was packed even when absent. Its locator's digest then differed from 0.3.0's, and no rolling upgrade could pass | `RollingUpgradeTest`, only after the change was merged |
+
+## Speed
+
+The target is 100,000 rows a second beside the peak. [The experiment](../experiments/backfill_rate.py) sends requests of 5,000 rows to three local nodes. Each line is one run, on 18 cores that other work kept busy.
+
+| run | load average | result |
+|---|---|---|
+| 2 million new rows, no history | from 39 | 162,000/s |
+| 1 million new rows among 1 million old ones, and 250,000 of them again | over 100 | 42,000/s and 35,000/s. The period sealed in 27 s, with no adjustment |
+| 2 million beside 250,000 ordinary attempts a second | up to 157 | Stopped unfinished at the experiment's limit of 110 s |
+| 2 million among 2 million old ones | about 160 | The same |
+
+Five of six runs that were to compare ordinary clicks before and after the change gave no result in their time on that machine. So neither the target nor "ordinary clicks are not slowed" is shown.
+By reading, an ordinary attempt gains a few branches, and its request two empty bit sets.
