@@ -3,7 +3,7 @@
 A model that wrote none of the product recorded what clients sent and got back while real nodes failed under load. It held the record against the manual, with a new
 implementation of the [rules of counting](../../docs/counting.md).
 
-**No run lost a confirmed click or counted one twice. One wrong seal was found, in backfill, and was fixed before backfill reached the main branch.**
+**No run lost a confirmed click or counted one twice. One wrong seal was found, in backfill, and was fixed before backfill reached the main branch. Five writes took over 5 s.**
 
 ## What was checked
 
@@ -55,17 +55,32 @@ Runs with several seals had a manual clock. The last eight were on backfill's br
 | After it | 3 | 3 to 5 | Restore, with the gap backfilled | 4,167 | 11 | 692,480 | 366,490 | 58,996 | 4 | held |
 | After it | 3 | 3 | | 90,237 | 4 | 5,210,697 | 2,214,410 | 67,246 | 1 | held |
 
+### On the last code
+
+| commit | nodes | click shards | besides | confirmed/s | faults | attempts | backfilled | verdicts | seals | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| e0ecdcac | 3 | 3 to 5 | Restore, with the gap backfilled | 3,739 | 11 | 2,113,625 | 1,037,986 | 96,513 | 5 | **4 late writes**, all else held |
+| e0ecdcac | 3 to 12 | 3 to 12 | Three replicas | 2,311 | 23 | 912,332 | 402,390 | 59,503 | 6 | **1 late write**, all else held |
+| be88a015 | 3 | 3 | Cold nodes, which fell behind 250,000/s | 172,569 | 4 | 12,489,848 | | 19,840 | 1 | held |
+| be88a015 | 3 | 3 to 4 | | 2,352 | 3 | 138,023 | 56,721 | 4,553 | 4 | held |
+
+be88a015 has the last fix. Its runs had about a minute of load each, and only kills, pauses, cuts and a slow disk.
+A restore at 250,000/s on e0ecdcac was stopped during its replay for lack of time, so its record was not checked.
+
 ## Writes with no answer within 5 s
 
-| of 365,410 requests | |
+| of 432,218 requests | |
 |---|---|
-| Answered in time | 319,540 |
-| No connection, since the node was down or starting | 42,459 |
-| Its node was killed or stopped | 3,028 |
-| Its node was paused, and took under 5 s apart from that | 244 |
+| Answered in time | 368,015 |
+| No connection, since the node was down or starting | 59,914 |
+| Its node was killed or stopped | 3,591 |
+| Its node was paused, and took under 5 s apart from that | 282 |
 | Its node was paused until the sender gave up, after 30 s | 86 |
-| A backfill, within its documented 16 s | 53 |
-| Late with no such cause | 0 |
+| A backfill, within its documented 16 s | 325 |
+| **Late with no such cause** | **5** |
+
+Those took 5.3 to 5.7 s by the sender's clock, at a load average of up to 210. Four were answered 503 by nodes that had just been restored, and one 200 by a new node that was not yet ready.
+That is a [known issue](../../docs/known-issues.md) on busy cores, and is not fixed.
 
 ## Finds
 
@@ -85,7 +100,7 @@ That follows from [how the table is bounded](../decisions/sums-by-source.md): a 
 
 **Continuous backups fall behind on starved cores.** At 5,000 attempts a second, snapshots came at most 26 s apart beside kills, pauses and cuts, with an interval of 10 s.
 At 250,000 offered, none ended in 72 s with no fault, nor in 80 s with faults. The copy made about 3 MB/s, and seems to have begun its last round again whenever a merge dropped a file.
-With a day passing every 15 s, none ended in 100 s of faults, three times.
+With a day passing every 15 s, none ended in 100 s of faults, three times. In the run that was stopped, the newest snapshot grew 194 s old. No run had both the peak and spare cores.
 
 ## The checker notices errors
 
@@ -106,6 +121,9 @@ The same records were checked again after each of the first five. The last two e
 | A sender gave up on a paused node | A line of its own above |
 | The cluster was destroyed before its first snapshot | The rig waits for a snapshot, and fails if none comes in 180 s |
 | A rule from the gap was gone after the restore | It is made again |
+
+Another model read these changes, except the last, and found all but two as strict. The first would also pass a stamp that is 1 ms ahead of the cluster time, which `HandOverTest` and the simulation's `STAMP_IS_TRUE` rule out.
+And the wait for a snapshot leaves the backup's freshness untested.
 
 ## Not covered
 
