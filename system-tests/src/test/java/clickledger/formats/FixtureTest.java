@@ -51,7 +51,7 @@ class FixtureTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
+    @ValueSource(strings = {"0.4.0", "0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -121,9 +121,10 @@ class FixtureTest {
         assertThat(folder.resolve("restored")).doesNotExist();
     }
 
-    @Test
-    void aBackupOf020IsRestored() throws IOException {
-        unpack("0.2.0");
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.0", "0.3.0", "0.2.0"})
+    void itsBackupIsRestored(String release) throws IOException {
+        unpack(release);
 
         try (ManualCluster cluster = restore(NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -166,6 +167,37 @@ class FixtureTest {
                             .sum())
                     .isEqualTo(299 + clicks);
             assertTheRollsStayedWhereTheyWere(cluster, folder.resolve("export"));
+        }
+    }
+
+    @Test
+    void aKilledClusterThatHadGrownKeepsItsCreditsBackfillsAndSumsBySource() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("0.4.0-grown"), NOW)) {
+            clickledger("status --wait --dir", folder).succeeded();
+            // The rest needs the node whose tail conflicted.
+            cluster.local().node(3).kill();
+
+            assertTheGrownClustersBackupIsThere(cluster);
+            assertThat(duplicates(cluster, "tail", 4000)).isEqualTo(4000);
+            assertThat(duplicates(cluster, "after", 300)).isEqualTo(300);
+            assertThat(duplicates(cluster, "lost", 60)).isZero();
+            assertIsBackfilled(cluster, "old", 30, "2027-01-03T12:00:00Z");
+
+            // Second, less its void one; two backfills; tail; after; lost.
+            assertTheOpenDayBills(cluster, 599 + 20 + 30 + 4000 + 300 + 60);
+            assertThat(creditsOfTheOpenDay(cluster)).isEqualTo("2 170000");
+            assertTheRollsStayedWhereTheyWere(cluster, folder.resolve("export"));
+        }
+    }
+
+    @Test
+    void aBackupOfAGrownClusterIsRestored() throws IOException {
+        unpack("0.4.0-grown");
+
+        try (ManualCluster cluster = restore(NOW)) {
+            assertTheGrownClustersBackupIsThere(cluster);
+            assertTheOpenDayBills(cluster, 600 + 20);
+            assertThat(creditsOfTheOpenDay(cluster)).isEqualTo("1 -30000");
         }
     }
 
@@ -302,6 +334,36 @@ class FixtureTest {
                 .hasSize(3)
                 .isEqualTo(Api.rows(invoices, fields));
         assertThat(Api.rows(api.list("/v1/tokens", "tokens", 10), "name")).contains("books");
+    }
+
+    private void assertTheGrownClustersBackupIsThere(ManualCluster cluster) throws IOException {
+        Map.of("first", 300, "other", 100, "second", 600)
+                .forEach((prefix, count) -> assertThat(duplicates(cluster, prefix, count))
+                        .as(prefix)
+                        .isEqualTo(count));
+        assertTheSealedDayIsUnchanged(cluster);
+        assertThat(cluster.node(1).get("/v1/periods/2027-01-05/sources.csv").text())
+                .isEqualTo(Files.readString(folder.resolve("sources.csv")));
+        assertThat(Api.rows(
+                        cluster.node(1).read("/v1/credits").required("credits"),
+                        "credit_id",
+                        "amount_micros",
+                        "billing_period"))
+                .startsWith("sealed 500000 2027-01-05", "saved -30000 2027-01-06");
+        assertIsBackfilled(cluster, "oldest", 10, "2027-01-01T12:00:00Z");
+        assertIsBackfilled(cluster, "older", 20, "2027-01-02T12:00:00Z");
+        assertTheWaitingVoidAndTheRuleStillHold(cluster);
+    }
+
+    private static void assertIsBackfilled(ManualCluster cluster, String name, int count, String time) {
+        assertThat(cluster.store("/v1/backfill?name=again", clicks(name, count, Instant.parse(time)))
+                        .required("duplicate")
+                        .intValue())
+                .isEqualTo(count);
+    }
+
+    private static String creditsOfTheOpenDay(ManualCluster cluster) {
+        return row(cluster.node(1).read("/v1/periods/2027-01-06"), "credit_count", "credits_micros");
     }
 
     private static Map<Path, String> contentsOf(Path directory) throws IOException {
