@@ -30,6 +30,9 @@ Two of C's cuts were aimed at the invoices and hit the recount. It starts afresh
 Two of D's were aimed between a hand-over's fence and its opening, and came before the fence. No cut is known to have hit that interval.
 After two of D's cuts of all nodes, the logs show leaders for every click shard 9 s after the start. Its longest gap, 63 s, spans two stops and cuts in a row.
 
+A last round of 110 s, at a62d3aeb, cut one, two and all three nodes. Every advertiser's figures were exact, with 15,386,057 clicks in all. Its sealed total was not read:
+the script waited for two sealed days until its time was up, and this round had only one day.
+
 ## What this can't show
 
 The virtual disk keeps every direct write, and tears no block. The log is written with direct I/O, so its torn sectors and a drive's lost cache are left to [the simulation](../../docs/internals/simulation.md).
