@@ -244,6 +244,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The scrubber copied a sound file again, and told of damage](2027-01-08-sound-file-copied-again.md)
 - [After a restart, the status named files that had come](2027-01-08-stale-list-of-unrepaired-files.md)
 - [Replicas that had ended stayed on the heap for a minute](2027-01-09-ended-replicas-stay-on-the-heap.md)
+- [The simulated disk took a write that left no trace for a sync](2027-01-09-traceless-write-taken-for-a-sync.md)
 
 ## Seals and audits
 
@@ -327,6 +328,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Before `upgrade finish`, a forked replica never served again](2027-01-08-fork-unseen-under-version-1.md)
 - [Before `upgrade finish`, going on from a survivor billed clicks twice](2027-01-08-lost-history-before-upgrade-finish.md)
 - [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)
+- [A digest gained a field, and a node could not upgrade beside 0.3.0](2027-01-09-digest-gained-a-field.md)
 - [All fixes of 0.3.0](fixed-in-0.3.0.md)
 
 ## Voids and rules

@@ -62,5 +62,15 @@ The target is 100,000 rows a second beside the peak. [The experiment](../experim
 | 2 million beside 250,000 ordinary attempts a second | up to 157 | Stopped unfinished at the experiment's limit of 110 s |
 | 2 million among 2 million old ones | about 160 | The same |
 
-Five of six runs that were to compare ordinary clicks before and after the change gave no result in their time on that machine. So neither the target nor "ordinary clicks are not slowed" is shown.
-By reading, an ordinary attempt gains a few branches, and its request two empty bit sets.
+Five of six runs that were to compare ordinary clicks before and after the change gave no result in their time on that machine.
+
+That left open whether the product stalls, so both were repeated on a quiet machine with 32 cores, alternately with the commit before backfill. All ordinary totals were exact.
+
+| | before | with backfill |
+|---|---|---|
+| CPU of an ordinary attempt, at 1.5 million/s on 10 cores with no `prime`, µs | 3.38, 3.44, 3.33 | 3.19, 3.39, 3.28 |
+| Its p99, ms | 26, 32, 57 | 27, 35, 29 |
+| 2 million rows among 2 million backfilled ones, beside 250,000/s, rows/s | | 634,000, 723,000, 719,000 |
+| The ordinary p99 in the 20 s that hold those 3 s, ms | | 48, 37, 48 |
+
+So the target is met at this size. A real outage has a thousand times the history.
