@@ -1,6 +1,7 @@
 package clickledger.cli.members;
 
 import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Tolerance;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -24,7 +26,7 @@ final class NodeProgress {
     static JsonNode await(ClickLedgerClient client, Output output) {
         String shown = "";
         while (true) {
-            JsonNode nodes = client.get(PATH);
+            JsonNode nodes = read(client, why -> output.progress("waiting: %s", why));
             List<JsonNode> unready = nodes.get("nodes")
                     .valueStream()
                     .filter(node -> text(node, "duty").equals("active"))
@@ -45,6 +47,22 @@ final class NodeProgress {
                 shown = line;
             }
             LockSupport.parkNanos(INTERVAL.toNanos());
+        }
+    }
+
+    /** The change goes on through an outage, so the wait does too. */
+    static JsonNode read(ClickLedgerClient client, Consumer<String> onOutage) {
+        while (true) {
+            try {
+                return client.get(PATH);
+            } catch (ApiException e) {
+                if ((e.status() != 0 && e.status() != 503)
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                onOutage.accept(String.valueOf(e.getMessage()));
+                LockSupport.parkNanos(INTERVAL.toNanos());
+            }
         }
     }
 
