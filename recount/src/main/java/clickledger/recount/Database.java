@@ -66,6 +66,9 @@ public final class Database implements AutoCloseable {
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("threads", Integer.toString(limits.threads()));
+        // It would start four for each core, and spin while it waits for them. See
+        // journal/bugs/tiny-days-took-minutes.md.
+        settings.setProperty("async_threads", "0");
         settings.setProperty("memory_limit", limits.memoryBytes() + "B");
         settings.setProperty("temp_directory", spillFolder.toAbsolutePath().toString());
         settings.setProperty("preserve_insertion_order", "false");
@@ -124,14 +127,12 @@ public final class Database implements AutoCloseable {
 
     /** One statement at a time, since the driver would run all but the last with no sign of their {@link RecountProgress}. */
     public void execute(String sql) {
-        try (Statement statement = statement()) {
-            RecountProgress.during(statement, () -> {
-                for (String one : statementsOf(expand(sql))) {
-                    statement.execute(one);
-                }
-            });
-        } catch (SQLException e) {
-            throw failure(e);
+        for (String one : statementsOf(expand(sql))) {
+            try (Statement statement = statement()) {
+                RecountProgress.during(statement, () -> statement.execute(one));
+            } catch (SQLException e) {
+                throw failure(e);
+            }
         }
     }
 

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,31 @@ class DatabaseTest {
 
         assertThat(List.of(full, Database.failure(new SQLException(german))))
                 .hasOnlyElementsOfType(Database.OutOfRoomException.class);
+    }
+
+    /** Native threads bear the name of the one that starts them. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itHasNoMoreThreadsThanItsLimit(@TempDir Path folder) {
+        CompletableFuture<Long> threads = CompletableFuture.supplyAsync(
+                () -> {
+                    try (Database _ = new Database(new Limits(2, 256 << 20, 0), folder)) {
+                        return Stream.of(new File("/proc/self/task").listFiles())
+                                .filter(thread -> nameOf(thread).equals("limited"))
+                                .count();
+                    }
+                },
+                Thread.ofPlatform().name("limited")::start);
+
+        assertThat(threads.join()).isEqualTo(2);
+    }
+
+    private static String nameOf(File thread) {
+        try {
+            return Files.readString(thread.toPath().resolve("comm")).strip();
+        } catch (IOException _) {
+            return "ended";
+        }
     }
 
     @Test

@@ -1,6 +1,5 @@
 package clickledger.server.recount;
 
-import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
@@ -62,7 +61,6 @@ public final class FindingLists {
     private static final int MAX_WAITING_LISTS = 16;
     private static final int MAX_WAITING_PAGES = 64;
     private static final long ANSWER_WITHIN_MS = 2000;
-    private static final int NICE = 10;
     private static final String BEING_MADE = "the period is being recounted for this list; ask again soon";
 
     private final Path folder;
@@ -83,8 +81,8 @@ public final class FindingLists {
     private final Map<Path, CompletableFuture<Done>> making = new ConcurrentHashMap<>();
 
     FindingLists(Path folder, Limits sealing, Recounts recounts, Duration standstill) {
-        maker = new RecountThread(new LowPriorityThreads("findings-recount", NICE), MAX_WAITING_LISTS, standstill);
-        reader = new RecountThread(new LowPriorityThreads("findings-read", NICE), MAX_WAITING_PAGES, standstill);
+        maker = new RecountThread("recount-list", MAX_WAITING_LISTS, standstill);
+        reader = new RecountThread("recount-page", MAX_WAITING_PAGES, standstill);
         this.folder = folder;
         this.limits =
                 new Limits(1, sealing.memoryBytes() / 4, sealing.spillBytes() / 4).withReserve(sealing.reserveBytes());

@@ -88,9 +88,7 @@ public final class RecountService implements AutoCloseable {
             Path scratch,
             Duration standstill) {
         this.mostThreads = mostThreads;
-        // No nice value: it can't be taken back, and would starve the seal on a busy machine. GivingWay knows the name.
-        worker =
-                new RecountThread(Thread.ofPlatform().name("recount").daemon().factory(), MAX_QUEUED_TASKS, standstill);
+        worker = new RecountThread("recount", MAX_QUEUED_TASKS, standstill);
         this.spec = spec;
         this.archives = archives;
         this.limits = limits;

@@ -7,11 +7,9 @@ import clickledger.recount.RecountProgress;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -28,7 +26,7 @@ final class RecountThread implements AutoCloseable {
     private static final long LEAST_WORK = 3000;
 
     private final Duration patience;
-    private final ExecutorService worker;
+    private final ThreadPoolExecutor worker;
 
     /** A look may block with the worker, so it has a thread of its own. */
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
@@ -43,9 +41,18 @@ final class RecountThread implements AutoCloseable {
     private @Nullable RecountProgress lookedAt;
     private long workWhenMoved;
 
-    RecountThread(ThreadFactory threads, int maxWaiting, Duration patience) {
+    /** @param name GivingWay knows those that begin with "recount". A nice value can't be taken back, and would starve it on a busy machine. */
+    RecountThread(String name, int maxWaiting, Duration patience) {
         this.patience = patience;
-        worker = new ThreadPoolExecutor(1, 1, 0, NANOSECONDS, new ArrayBlockingQueue<>(maxWaiting), threads);
+        worker = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                NANOSECONDS,
+                new ArrayBlockingQueue<>(maxWaiting),
+                Thread.ofPlatform().name(name).daemon().factory());
+        // Otherwise it would inherit the nice value of the thread that gives it its first task.
+        worker.prestartCoreThread();
         long pauseNanos = patience.toNanos() / LOOKS_A_PATIENCE;
         var _ = watcher.scheduleWithFixedDelay(this::look, pauseNanos, pauseNanos, NANOSECONDS);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
@@ -306,7 +307,7 @@ class RecountServiceTest {
         archive("a", 1, START_MS);
         Path file = store.directory().resolve(store.list().getFirst());
         AtomicBoolean isReading = new AtomicBoolean(true);
-        try (RecountThread thread = new RecountThread(Thread::new, 1, Duration.ofSeconds(5))) {
+        try (RecountThread thread = new RecountThread("recount", 1, Duration.ofSeconds(5))) {
             CompletableFuture<Done> done = thread.submit(() -> {
                 while (isReading.get() && !Thread.interrupted()) {
                     IntStream.range(0, 500).forEach(_ -> Hashing.of(file));
@@ -326,12 +327,22 @@ class RecountServiceTest {
     /** A nice value can't be taken back, so on a busy machine the seal would get a tenth of its share. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    void theSealsRecountIsNoNicerThanTheNode() {
+    void noRecountIsNicerThanTheNodeThoughAQueryAsksForIt() throws InterruptedException {
         archive("a", 1, START_MS);
         Set<String> niceValues = ConcurrentHashMap.newKeySet();
         onOpen = _ -> niceValues.add(niceValue());
+        Thread query = new LowPriorityThreads("query", 5).newThread(() -> {
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .until(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null))
+                            .join()
+                            .conflicts()
+                            .isEmpty());
+            result();
+        });
 
-        result();
+        query.start();
+        query.join();
 
         assertThat(niceValues).containsExactly(niceValue());
     }
