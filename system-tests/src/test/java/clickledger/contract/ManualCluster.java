@@ -61,7 +61,7 @@ public final class ManualCluster implements AutoCloseable {
 
     /** Starts the nodes that are down, and waits until all serve. */
     public void startAll() throws IOException {
-        local.start(Launch.PLAIN);
+        local.start(Launch.BRIEF);
         local.awaitReady();
     }
 

@@ -66,7 +66,7 @@ class OnCallTest {
 
             CompletableFuture<Command> watching =
                     CompletableFuture.supplyAsync(() -> Command.run(directory, "status", "--watch", "--wait=3m"));
-            cluster.local().start(Launch.PLAIN);
+            cluster.local().start(Launch.BRIEF);
             assertThat(watching.join().succeeded().out().lines().filter(line -> line.contains("sees it")))
                     .last()
                     .asString()

@@ -107,7 +107,7 @@ class TokenContractTest {
             assertThat(cluster.node(4).get("/v1/whoami").status()).isEqualTo(401);
 
             cluster.local().kill();
-            cluster.local().node(1).start(Launch.PLAIN);
+            cluster.local().node(1).start(Launch.BRIEF);
             assertThat(eventually()
                             .ignoreExceptions()
                             .until(() -> cluster.node(1).get("/v1/whoami").status(), status -> status > 0))

@@ -315,7 +315,7 @@ class FixtureTest {
     private static String complaints(LocalNode node) {
         try {
             if (!Files.exists(node.logFile())) {
-                node.start(Launch.PLAIN);
+                node.start(Launch.BRIEF);
             }
             return Files.readString(node.logFile());
         } catch (IOException | UncheckedIOException e) {
@@ -400,7 +400,7 @@ class FixtureTest {
             List<LocalNode> first =
                     local.nodes().stream().filter(node -> node.id() != late).toList();
             for (LocalNode node : first) {
-                node.start(Launch.PLAIN);
+                node.start(Launch.BRIEF);
             }
             // No log of an earlier release has a boot mark, and these are a bare majority.
             trustAfterRefusal(local, first);
@@ -412,7 +412,7 @@ class FixtureTest {
     private static ManualCluster startOnAWord(LocalCluster local) throws IOException {
         return killedOnFailure(local, () -> {
             for (LocalNode node : local.nodes()) {
-                node.start(Launch.PLAIN);
+                node.start(Launch.BRIEF);
             }
             trustAfterRefusal(local, List.of(local.node(1), local.node(2)));
             return new ManualCluster(local, NOW);

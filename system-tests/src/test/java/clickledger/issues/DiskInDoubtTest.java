@@ -42,14 +42,14 @@ class DiskInDoubtTest {
             behind.kill();
             putBack.kill();
             copy(putBack.directory(), folder.resolve("image"));
-            putBack.start(Launch.PLAIN);
+            putBack.start(Launch.BRIEF);
             eventually().until(() -> LocalCluster.isReady(putBack));
             cluster.store("/v1/clicks", clicks("b"));
             cluster.local().kill();
             Files.move(putBack.directory(), folder.resolve("lost"));
             Files.move(folder.resolve("image"), putBack.directory());
-            putBack.start(Launch.PLAIN);
-            behind.start(Launch.PLAIN);
+            putBack.start(Launch.BRIEF);
+            behind.start(Launch.BRIEF);
 
             assertThatNode2Waits(cluster);
             assertThat(cluster.node(3)
@@ -58,7 +58,7 @@ class DiskInDoubtTest {
                     .as("the removal of the only holder")
                     .isEqualTo(503);
 
-            witness.start(Launch.PLAIN);
+            witness.start(Launch.BRIEF);
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(billed(cluster)).isEqualTo(600);
         }
@@ -72,7 +72,7 @@ class DiskInDoubtTest {
             cluster.local().node(1).kill();
             rebooted.kill();
             Files.delete(BootFolder.of(NodeConfig.read(rebooted.configDir())).resolve("boot.marks"));
-            rebooted.start(Launch.PLAIN);
+            rebooted.start(Launch.BRIEF);
             assertThatNode2Waits(cluster);
             assertThat(cluster.node(3).post("/v1/nodes/9/trust", Map.of()).status())
                     .isEqualTo(404);
@@ -84,7 +84,7 @@ class DiskInDoubtTest {
             eventually()
                     .until(() -> cluster.node(3).post("/v1/clicks", clicks("b")).status() == 200);
 
-            cluster.local().node(1).start(Launch.PLAIN);
+            cluster.local().node(1).start(Launch.BRIEF);
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(billed(cluster)).isEqualTo(600);
         }

@@ -64,8 +64,8 @@ class SecondFoundingTest {
             nodes.forEach(LocalNode::kill);
             Files.move(nodes.get(0).directory(), folder.resolve("second-1"));
             Files.move(first(nodes.get(0)), nodes.get(0).directory());
-            nodes.get(0).start(Launch.PLAIN);
-            nodes.get(2).start(Launch.PLAIN);
+            nodes.get(0).start(Launch.BRIEF);
+            nodes.get(2).start(Launch.BRIEF);
 
             eventually().until(() -> LocalCluster.isReady(nodes.get(0)) && LocalCluster.isReady(nodes.get(2)));
             assertThat(cluster.node(3).get("/v1/periods/2027-02-01").text()).contains(seal);
@@ -104,10 +104,10 @@ class SecondFoundingTest {
             foundFromAStaleFolder(local);
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
 
-            local.node(2).start(Launch.PLAIN);
+            local.node(2).start(Launch.BRIEF);
             eventually().until(() -> cluster.node(1).get("/v1/periods").text().contains("founded twice"));
             local.node(1).kill();
-            local.node(3).start(Launch.PLAIN);
+            local.node(3).start(Launch.BRIEF);
 
             assertThat(Files.readString(local.node(2).logFile())).doesNotContain("is deleted");
             eventually()
@@ -142,7 +142,7 @@ class SecondFoundingTest {
             odd.kill();
             new FirstDisks(List.of(new MemberId(1, 77)), true).write(new LocalDisk(odd.configDir()));
             cluster.store("/v1/clicks", clicks(0));
-            odd.start(Launch.PLAIN);
+            odd.start(Launch.BRIEF);
 
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(cluster.node(3).get("/v1/periods").status()).isEqualTo(200);
@@ -165,7 +165,7 @@ class SecondFoundingTest {
                             null,
                             2)
                     .write(node.configDir());
-            node.start(Launch.PLAIN);
+            node.start(Launch.BRIEF);
 
             assertThat(Command.run(local.directory(), "found").err()).contains("an earlier release", "run init again");
             assertThat(LocalCluster.isReady(node)).isFalse();
@@ -208,14 +208,14 @@ class SecondFoundingTest {
                     first(node).resolve("config").resolve(name),
                     node.configDir().resolve(name));
         }
-        node.start(Launch.PLAIN);
+        node.start(Launch.BRIEF);
     }
 
     private void putBack(LocalNode node) throws IOException {
         node.kill();
         Files.move(node.directory(), folder.resolve("second-" + node.id()));
         Files.move(first(node), node.directory());
-        node.start(Launch.PLAIN);
+        node.start(Launch.BRIEF);
     }
 
     private Path first(LocalNode node) {

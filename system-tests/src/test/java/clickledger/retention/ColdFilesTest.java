@@ -145,7 +145,7 @@ class ColdFilesTest {
         assertThat(files(clickFiles(config), "attempts-*")).anyMatch(file -> Files.isRegularFile(file, NOFOLLOW_LINKS));
         LocalCluster local = LocalCluster.open(other.resolve("restored"));
         try {
-            local.start(Launch.PLAIN);
+            local.start(Launch.BRIEF);
             local.awaitReady();
             Path export = other.resolve("export");
             eventually(() -> clickledger("export --period", DAY, "--dir", local.directory(), "--out", export)
