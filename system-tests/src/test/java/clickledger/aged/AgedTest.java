@@ -8,7 +8,6 @@ import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
 import clickledger.bench.rig.past.Step;
 import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.client.Click;
@@ -19,6 +18,7 @@ import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -222,7 +222,7 @@ class AgedTest {
     }
 
     private void start() throws IOException {
-        cluster.start(Launch.BRIEF);
+        cluster.start(QuickStart.NODE);
         cluster.awaitReady();
     }
 

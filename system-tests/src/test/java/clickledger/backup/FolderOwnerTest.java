@@ -5,11 +5,11 @@ import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,7 +136,7 @@ class FolderOwnerTest {
     }
 
     private static void assertRefused(LocalNode node, String why) throws IOException {
-        node.start(Launch.BRIEF);
+        node.start(QuickStart.NODE);
         try {
             eventually()
                     .until(() -> node.process().isEmpty()

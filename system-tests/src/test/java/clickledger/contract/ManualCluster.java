@@ -3,9 +3,9 @@ package clickledger.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +61,7 @@ public final class ManualCluster implements AutoCloseable {
 
     /** Starts the nodes that are down, and waits until all serve. */
     public void startAll() throws IOException {
-        local.start(Launch.BRIEF);
+        local.start(QuickStart.NODE);
         local.awaitReady();
     }
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import clickledger.cli.local.Launch;
 import clickledger.support.Command;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +66,7 @@ class OnCallTest {
 
             CompletableFuture<Command> watching =
                     CompletableFuture.supplyAsync(() -> Command.run(directory, "status", "--watch", "--wait=3m"));
-            cluster.local().start(Launch.BRIEF);
+            cluster.local().start(QuickStart.NODE);
             assertThat(watching.join().succeeded().out().lines().filter(line -> line.contains("sees it")))
                     .last()
                     .asString()

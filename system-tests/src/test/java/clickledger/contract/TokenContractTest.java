@@ -8,8 +8,8 @@ import static clickledger.contract.ManualCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.local.Launch;
 import clickledger.support.Command;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +107,7 @@ class TokenContractTest {
             assertThat(cluster.node(4).get("/v1/whoami").status()).isEqualTo(401);
 
             cluster.local().kill();
-            cluster.local().node(1).start(Launch.BRIEF);
+            cluster.local().node(1).start(QuickStart.NODE);
             assertThat(eventually()
                             .ignoreExceptions()
                             .until(() -> cluster.node(1).get("/v1/whoami").status(), status -> status > 0))

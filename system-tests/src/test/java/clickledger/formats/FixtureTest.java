@@ -16,6 +16,7 @@ import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import clickledger.support.LastRelease;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -110,7 +111,7 @@ class FixtureTest {
         LocalNode node = unpack("0.1.0").node(1);
         Map<Path, String> before = contentsOf(node.dataDir());
 
-        node.start(Launch.BRIEF);
+        node.start(QuickStart.NODE);
 
         eventually().until(() -> node.process().isEmpty());
         assertThat(node.logFile()).content().contains("written by 0.1.0", "run 0.2.0");
@@ -222,7 +223,7 @@ class FixtureTest {
         Launch earlier = LastRelease.built().launch(Launch.BRIEF.jvmOptions());
         LocalCluster local = unpack("format-1-undone");
         try {
-            local.node(1).start(Launch.BRIEF);
+            local.node(1).start(QuickStart.NODE);
             local.start(earlier);
             eventually().until(() -> LocalCluster.isReady(local.node(2)) && LocalCluster.isReady(local.node(3)));
 
@@ -315,7 +316,7 @@ class FixtureTest {
     private static String complaints(LocalNode node) {
         try {
             if (!Files.exists(node.logFile())) {
-                node.start(Launch.BRIEF);
+                node.start(QuickStart.NODE);
             }
             return Files.readString(node.logFile());
         } catch (IOException | UncheckedIOException e) {
@@ -400,7 +401,7 @@ class FixtureTest {
             List<LocalNode> first =
                     local.nodes().stream().filter(node -> node.id() != late).toList();
             for (LocalNode node : first) {
-                node.start(Launch.BRIEF);
+                node.start(QuickStart.NODE);
             }
             // No log of an earlier release has a boot mark, and these are a bare majority.
             trustAfterRefusal(local, first);
@@ -412,7 +413,7 @@ class FixtureTest {
     private static ManualCluster startOnAWord(LocalCluster local) throws IOException {
         return killedOnFailure(local, () -> {
             for (LocalNode node : local.nodes()) {
-                node.start(Launch.BRIEF);
+                node.start(QuickStart.NODE);
             }
             trustAfterRefusal(local, List.of(local.node(1), local.node(2)));
             return new ManualCluster(local, NOW);

@@ -4,13 +4,13 @@ import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.BootFolder;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,14 +42,14 @@ class DiskInDoubtTest {
             behind.kill();
             putBack.kill();
             copy(putBack.directory(), folder.resolve("image"));
-            putBack.start(Launch.BRIEF);
+            putBack.start(QuickStart.NODE);
             eventually().until(() -> LocalCluster.isReady(putBack));
             cluster.store("/v1/clicks", clicks("b"));
             cluster.local().kill();
             Files.move(putBack.directory(), folder.resolve("lost"));
             Files.move(folder.resolve("image"), putBack.directory());
-            putBack.start(Launch.BRIEF);
-            behind.start(Launch.BRIEF);
+            putBack.start(QuickStart.NODE);
+            behind.start(QuickStart.NODE);
 
             assertThatNode2Waits(cluster);
             assertThat(cluster.node(3)
@@ -58,7 +58,7 @@ class DiskInDoubtTest {
                     .as("the removal of the only holder")
                     .isEqualTo(503);
 
-            witness.start(Launch.BRIEF);
+            witness.start(QuickStart.NODE);
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(billed(cluster)).isEqualTo(600);
         }
@@ -72,7 +72,7 @@ class DiskInDoubtTest {
             cluster.local().node(1).kill();
             rebooted.kill();
             Files.delete(BootFolder.of(NodeConfig.read(rebooted.configDir())).resolve("boot.marks"));
-            rebooted.start(Launch.BRIEF);
+            rebooted.start(QuickStart.NODE);
             assertThatNode2Waits(cluster);
             assertThat(cluster.node(3).post("/v1/nodes/9/trust", Map.of()).status())
                     .isEqualTo(404);
@@ -84,7 +84,7 @@ class DiskInDoubtTest {
             eventually()
                     .until(() -> cluster.node(3).post("/v1/clicks", clicks("b")).status() == 200);
 
-            cluster.local().node(1).start(Launch.BRIEF);
+            cluster.local().node(1).start(QuickStart.NODE);
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(billed(cluster)).isEqualTo(600);
         }

@@ -4,11 +4,11 @@ import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -70,7 +70,7 @@ class LostMachinesTest {
             Command.run(cluster.local().directory(), "nodes", "remove", "2").succeeded();
             Files.move(witness.directory().resolveSibling("removed-node-2"), witness.directory());
 
-            witness.start(Launch.BRIEF);
+            witness.start(QuickStart.NODE);
             eventually().until(() -> Files.readString(witness.logFile()).contains("keep this disk"));
 
             assertThat(Files.readString(witness.logFile())).containsPattern("click-0 has .* later entries in its log");
@@ -83,7 +83,7 @@ class LostMachinesTest {
         try (ManualCluster cluster = start()) {
             goOnWithoutTheWitness(cluster, 1);
             cluster.setClock(NOON.plus(Duration.ofHours(25)));
-            cluster.local().node(2).start(Launch.BRIEF);
+            cluster.local().node(2).start(QuickStart.NODE);
             Path directory = cluster.local().directory();
             eventually().until(() -> Command.run(directory, "status").out().contains("node 2 has set aside rows"));
 
@@ -120,7 +120,7 @@ class LostMachinesTest {
             emptied.forEach(LocalNode::kill);
             for (LocalNode node : emptied) {
                 Files.move(node.dataDir(), folder.resolve("lost-" + node.id()));
-                node.start(Launch.BRIEF);
+                node.start(QuickStart.NODE);
             }
             for (LocalNode node : emptied) {
                 eventually()
@@ -149,15 +149,15 @@ class LostMachinesTest {
         behind.kill();
         putBack.kill();
         copy(putBack.directory(), folder.resolve("image"));
-        putBack.start(Launch.BRIEF);
+        putBack.start(QuickStart.NODE);
         eventually().until(() -> LocalCluster.isReady(putBack));
         cluster.store("/v1/clicks", clicks("b"));
         cluster.local().kill();
 
         Files.move(putBack.directory(), folder.resolve("lost"));
         Files.move(folder.resolve("image"), putBack.directory());
-        putBack.start(Launch.BRIEF);
-        behind.start(Launch.BRIEF);
+        putBack.start(QuickStart.NODE);
+        behind.start(QuickStart.NODE);
         // A false word, until the logs are open to hear it.
         eventually().until(() -> {
             Command.run(cluster.local().directory(), "nodes", "trust", "" + putBackId);
@@ -169,7 +169,7 @@ class LostMachinesTest {
 
     private static void bringBackTheWitness(ManualCluster cluster, int id) throws IOException {
         LocalNode node = cluster.local().node(id);
-        node.start(Launch.BRIEF);
+        node.start(QuickStart.NODE);
         eventually().until(() -> LocalCluster.isReady(node));
         Path directory = cluster.local().directory();
         String warning = "node " + id + " has set aside rows";

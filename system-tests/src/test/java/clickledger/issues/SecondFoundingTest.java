@@ -4,7 +4,6 @@ import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.ClusterDefinition;
@@ -15,6 +14,7 @@ import clickledger.contract.ManualCluster;
 import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,8 +64,8 @@ class SecondFoundingTest {
             nodes.forEach(LocalNode::kill);
             Files.move(nodes.get(0).directory(), folder.resolve("second-1"));
             Files.move(first(nodes.get(0)), nodes.get(0).directory());
-            nodes.get(0).start(Launch.BRIEF);
-            nodes.get(2).start(Launch.BRIEF);
+            nodes.get(0).start(QuickStart.NODE);
+            nodes.get(2).start(QuickStart.NODE);
 
             eventually().until(() -> LocalCluster.isReady(nodes.get(0)) && LocalCluster.isReady(nodes.get(2)));
             assertThat(cluster.node(3).get("/v1/periods/2027-02-01").text()).contains(seal);
@@ -104,10 +104,10 @@ class SecondFoundingTest {
             foundFromAStaleFolder(local);
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
 
-            local.node(2).start(Launch.BRIEF);
+            local.node(2).start(QuickStart.NODE);
             eventually().until(() -> cluster.node(1).get("/v1/periods").text().contains("founded twice"));
             local.node(1).kill();
-            local.node(3).start(Launch.BRIEF);
+            local.node(3).start(QuickStart.NODE);
 
             assertThat(Files.readString(local.node(2).logFile())).doesNotContain("is deleted");
             eventually()
@@ -142,7 +142,7 @@ class SecondFoundingTest {
             odd.kill();
             new FirstDisks(List.of(new MemberId(1, 77)), true).write(new LocalDisk(odd.configDir()));
             cluster.store("/v1/clicks", clicks(0));
-            odd.start(Launch.BRIEF);
+            odd.start(QuickStart.NODE);
 
             eventually().until(() -> cluster.local().nodes().stream().allMatch(LocalCluster::isReady));
             assertThat(cluster.node(3).get("/v1/periods").status()).isEqualTo(200);
@@ -165,7 +165,7 @@ class SecondFoundingTest {
                             null,
                             2)
                     .write(node.configDir());
-            node.start(Launch.BRIEF);
+            node.start(QuickStart.NODE);
 
             assertThat(Command.run(local.directory(), "found").err()).contains("an earlier release", "run init again");
             assertThat(LocalCluster.isReady(node)).isFalse();
@@ -208,14 +208,14 @@ class SecondFoundingTest {
                     first(node).resolve("config").resolve(name),
                     node.configDir().resolve(name));
         }
-        node.start(Launch.BRIEF);
+        node.start(QuickStart.NODE);
     }
 
     private void putBack(LocalNode node) throws IOException {
         node.kill();
         Files.move(node.directory(), folder.resolve("second-" + node.id()));
         Files.move(first(node), node.directory());
-        node.start(Launch.BRIEF);
+        node.start(QuickStart.NODE);
     }
 
     private Path first(LocalNode node) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
@@ -17,6 +16,7 @@ import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,7 +145,7 @@ class ColdFilesTest {
         assertThat(files(clickFiles(config), "attempts-*")).anyMatch(file -> Files.isRegularFile(file, NOFOLLOW_LINKS));
         LocalCluster local = LocalCluster.open(other.resolve("restored"));
         try {
-            local.start(Launch.BRIEF);
+            local.start(QuickStart.NODE);
             local.awaitReady();
             Path export = other.resolve("export");
             eventually(() -> clickledger("export --period", DAY, "--dir", local.directory(), "--out", export)

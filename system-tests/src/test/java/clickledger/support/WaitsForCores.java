@@ -84,7 +84,10 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
             return usedNs;
         };
         try (ExecutorService threads = Executors.newFixedThreadPool(CORES)) {
-            return threads.invokeAll(Collections.nCopies(CORES, spin)).stream().mapToDouble(Future::resultNow).sum() / PROBE.toNanos();
+            return threads.invokeAll(Collections.nCopies(CORES, spin)).stream()
+                            .mapToDouble(Future::resultNow)
+                            .sum()
+                    / PROBE.toNanos();
         }
     }
 }

@@ -10,6 +10,7 @@ import clickledger.cluster.members.RosterCopy;
 import clickledger.faults.clients.Patience;
 import clickledger.support.LastRelease;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -135,12 +136,14 @@ public final class Machines implements AutoCloseable {
             if (smallDisks.containsKey(node)) {
                 prefix.addAll(smallDisk(node).prefix());
             }
+            prefix.addAll(QuickStart.ARCHIVED.prefix());
             LastRelease last = onLastRelease.get(node);
             node(node)
                     .start(
                             last != null
                                     ? last.launch(jvmOptions)
-                                    : new Launch(prefix, jvmOptions, TestNode.class.getName()));
+                                    : new Launch(prefix, jvmOptions, TestNode.class.getName())
+                                            .with(QuickStart.ARCHIVED.jvmOptions()));
         }
     }
 
