@@ -319,6 +319,10 @@ public final class PeriodRecount implements AutoCloseable {
     }
 
     /** A slice that failed half way is in some of the totals and not in others. */
+    public boolean isSound() {
+        return !unfinished;
+    }
+
     private void requireSound() {
         if (unfinished) {
             throw new IllegalStateException("an earlier step of this recount failed");

@@ -1,5 +1,9 @@
 package clickledger.core.sealing;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.HashSet;
+import java.util.Set;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one click shard recounted by one of its replicas. It stays with a node, which keeps the work done so far, until
- * that stops serving or has failed for a while. A node whose recount stands still fails it.
+ * that has lost the work, or has not served or answered for a while. A node whose recount stands still doesn't answer. One that is
+ * left in the middle goes on, and the first to finish counts.
  */
 final class Recounter {
     private static final int NO_NODE = -1;
@@ -34,6 +39,12 @@ final class Recounter {
     private final int period;
     private final RecountNodes nodes;
     private final @Nullable Recounter toAvoid;
+    /** The nodes whose last word was that the recount is running. */
+    private final SortedSet<Integer> running = new TreeSet<>();
+
+    private final Set<Integer> beingAsked = new HashSet<>();
+
+    private int finishedOn = NO_NODE;
     private int turn;
     private int node = NO_NODE;
     private @Nullable Long failingSinceMs;
@@ -69,14 +80,39 @@ final class Recounter {
 
     /** Fails unless the recount has finished. */
     CompletableFuture<Recounting.Result> result() {
-        return call(new Recounting.Recount(shard, period, context.allows(FormatGate.SOURCES)), POLL_TIMEOUT_MS)
+        if (finishedOn != NO_NODE && running.remove(finishedOn)) {
+            turnTo(finishedOn);
+        }
+        finishedOn = NO_NODE;
+        Recounting.Recount request = new Recounting.Recount(shard, period, context.allows(FormatGate.SOURCES));
+        askThoseLeft(request);
+        CompletableFuture<Recounting.Progress> answer = call(request, POLL_TIMEOUT_MS);
+        int asked = node;
+        return answer
                 .thenApply(progress -> {
                     Recounting.Result result = progress.result();
                     if (result == null) {
-                        throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + node);
+                        running.add(asked);
+                        throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + asked);
                     }
+                    running.clear();
                     return result;
                 });
+    }
+
+    private void askThoseLeft(Recounting.Recount request) {
+        for (int left : candidates()) {
+            if (left != node && running.contains(left) && beingAsked.add(left)) {
+                context.loop().whenDone(context.shards().callNode(left, request, POLL_TIMEOUT_MS), (progress, failure) -> {
+                    beingAsked.remove(left);
+                    if (failure == null && progress.result() != null) {
+                        finishedOn = left;
+                    } else if (failure != null && begins(Refusal.of(failure), Recounting.FAILED)) {
+                        running.remove(left);
+                    }
+                });
+            }
+        }
     }
 
     /** Has the shard keep the files that its latest result carries, which only its node has yet. If that never gives them, another recounts. */
@@ -108,20 +144,21 @@ final class Recounter {
 
     void moveOn() {
         turn++;
-        node = NO_NODE;
-        failingSinceMs = null;
-        keepingSinceMs = null;
+        turnTo(NO_NODE);
     }
 
     <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
-        List<Integer> candidates = nodes.inTurn(shard).stream()
-                .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
-                .toList();
+        List<Integer> candidates = candidates();
+        if (!candidates.contains(node) && running.contains(node) && !hasFailedFor(PATIENCE_MS)) {
+            // A replica that begins to warm is back in a moment.
+            return CompletableFuture.failedFuture(
+                    new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " has stopped serving"));
+        }
         if (candidates.isEmpty()) {
             return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no replica serves"));
         }
         if (!candidates.contains(node)) {
-            node = candidates.get(turn % candidates.size());
+            turnTo(candidates.get(turn % candidates.size()));
         }
         int asked = node;
         return context.shards().callNode(asked, request, timeoutMs).handle((answer, failure) -> {
@@ -129,15 +166,37 @@ final class Recounter {
                 failingSinceMs = null;
                 return answer;
             }
-            long nowMs = context.loop().elapsedMs();
             Refusal refusal = Refusal.of(failure);
-            boolean awaitsArchive = String.valueOf(refusal.getMessage()).startsWith(Recounting.NOT_YET_ARCHIVED);
-            if (failingSinceMs == null) {
-                failingSinceMs = nowMs;
-            } else if (nowMs - failingSinceMs > (awaitsArchive ? ARCHIVE_PATIENCE_MS : PATIENCE_MS)) {
+            long patienceMs = begins(refusal, Recounting.NOT_YET_ARCHIVED) ? ARCHIVE_PATIENCE_MS : PATIENCE_MS;
+            if (asked == node && (begins(refusal, Recounting.FAILED) || hasFailedFor(patienceMs))) {
                 moveOn();
             }
             throw new Refusal(refusal.code(), "node " + asked + ": " + refusal.getMessage());
         });
+    }
+
+    private List<Integer> candidates() {
+        return nodes.inTurn(shard).stream()
+                .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
+                .toList();
+    }
+
+    private void turnTo(int next) {
+        node = next;
+        failingSinceMs = null;
+        keepingSinceMs = null;
+    }
+
+    /** Notes one more failure. */
+    private boolean hasFailedFor(long patienceMs) {
+        long nowMs = context.loop().elapsedMs();
+        if (failingSinceMs == null) {
+            failingSinceMs = nowMs;
+        }
+        return nowMs - failingSinceMs > patienceMs;
+    }
+
+    private static boolean begins(Refusal refusal, String words) {
+        return String.valueOf(refusal.getMessage()).startsWith(words);
     }
 }

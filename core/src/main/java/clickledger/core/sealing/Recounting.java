@@ -23,6 +23,9 @@ public final class Recounting {
     /** How a replica's refusal begins while its shard has yet to list the last segments before the cut. */
     public static final String NOT_YET_ARCHIVED = "it is archived only up to ";
 
+    /** How it begins when the node has thrown its work away, and would start afresh. */
+    public static final String FAILED = "its recount failed: ";
+
     private Recounting() {}
 
     /** A hint to count what is archived of the period so far, so that little is left at the cut. Answered at once. */

@@ -1,5 +1,8 @@
 package clickledger.server.recount;
 
+import clickledger.core.replica.Refusal;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletionException;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -24,6 +27,8 @@ final class ManifestWindow {
     private static final long USUAL_REACH_MS = 3 * DAY_MS;
 
     private static final long READ_TIMEOUT_S = 60;
+    private static final long PAUSE_NS = 200_000_000;
+    private static final int MAX_TRIES = 100;
 
     private final LocalArchives archives;
     private final ShardId shard;
@@ -75,9 +80,24 @@ final class ManifestWindow {
             }
             // It at least doubles, since a chain of retries asks for one more day at a time.
             fromMs = Math.min(stampMs - DAY_MS, fromMs - (cutMs - fromMs));
-            read();
+            readPatiently();
         }
         return segments;
+    }
+
+    /** A failure in the middle of a slice loses all the work, and a replica that begins to warm is soon back. */
+    private void readPatiently() {
+        for (int tries = 1; ; tries++) {
+            try {
+                read();
+                return;
+            } catch (CompletionException failure) {
+                if (!(failure.getCause() instanceof Refusal) || tries == MAX_TRIES || Thread.currentThread().isInterrupted()) {
+                    throw new IllegalStateException("can't read the manifest: " + failure.getMessage(), failure);
+                }
+                LockSupport.parkNanos(PAUSE_NS);
+            }
+        }
     }
 
     private ArchiveManifest read() {

@@ -242,11 +242,23 @@ public final class RecountService implements AutoCloseable {
             try {
                 return work.apply(recountOf(shard, period, ifNew));
             } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
-                LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
-                discard(shard);
-                throw new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
+                throw refusalFor(shard, period, failure);
             }
         });
+    }
+
+    private Refusal refusalFor(ShardId shard, int period, Throwable failure) {
+        Throwable cause = Refusal.unwrap(failure);
+        ShardRecount recount = recounts.get(shard);
+        if (cause instanceof Refusal && (recount == null || recount.isSound())) {
+            // The replica was not ready, and the next request goes on from here.
+            return new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
+        }
+        if (!worker.isClosed()) {
+            LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
+        }
+        discard(shard);
+        return new Refusal(Refusal.Code.UNAVAILABLE, Recounting.FAILED + cause.getMessage());
     }
 
     private ShardRecount recountOf(ShardId shard, int period, Limits ifNew) {

@@ -85,6 +85,10 @@ final class RecountThread implements AutoCloseable {
         }
     }
 
+    boolean isClosed() {
+        return worker.isShutdown();
+    }
+
     @Override
     public void close() {
         worker.shutdownNow();

@@ -139,6 +139,10 @@ final class ShardRecount implements AutoCloseable {
         return period;
     }
 
+    boolean isSound() {
+        return wholeHistory().allMatch(PeriodRecount::isSound);
+    }
+
     /** Counts as far as this replica holds the archive without a gap. */
     ShardRecount advance() {
         return reportingDamage(() -> {

@@ -1,5 +1,8 @@
 package clickledger.server.recount;
 
+import clickledger.core.replica.Refusal;
+import java.util.function.BooleanSupplier;
+import clickledger.cluster.machine.LowPriorityThreads;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -74,6 +77,7 @@ class RecountServiceTest {
     private final List<String> damaged = new CopyOnWriteArrayList<>();
     private final Set<Long> described = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> onOpen = _ -> {};
+    private volatile BooleanSupplier isWarming = () -> false;
     private volatile long archivedThroughMs = CUT_MS;
     private DiskFileStore store;
     private RecountService service;
@@ -146,6 +150,33 @@ class RecountServiceTest {
     }
 
     @Test
+    void aReplicaThatBeginsToWarmInTheMiddleOfASliceIsAwaited() {
+        archive("long ago", 1, START_MS - 9 * DAY_MS);
+        archive("a", 1, START_MS);
+        AtomicInteger reads = new AtomicInteger();
+        isWarming = () -> reads.incrementAndGet() == 3;
+
+        assertThat(result().partitions()).hasSize(1);
+        assertThat(reads).hasValueGreaterThan(3);
+    }
+
+    @Test
+    void aReplicaThatBeginsToWarmBetweenSlicesCostsNoWork() {
+        archive("a", 1, START_MS);
+        result();
+        AtomicInteger refusals = new AtomicInteger(1);
+        isWarming = () -> refusals.getAndDecrement() > 0;
+        service.prepare(new Recounting.Prepare(SHARD, PERIOD)).join();
+        await().atMost(Duration.ofMinutes(1)).until(() -> refusals.get() <= 0);
+        AtomicInteger fileReads = new AtomicInteger();
+        onOpen = _ -> fileReads.incrementAndGet();
+
+        service.duplicates(new Judged.ListDuplicates(SHARD, PERIOD, 0, 10)).join();
+
+        assertThat(fileReads).as("one scan, and no new recount").hasValue(1);
+    }
+
+    @Test
     void anOverruledNodeDropsItsIndexesAndCountsAgain() throws IOException {
         archive("a", 1, START_MS);
         Path index = Files.createDirectories(scratch.resolve("index")).resolve("wrong.index");
@@ -178,7 +209,7 @@ class RecountServiceTest {
         archive("a", 1, START_MS);
         String name = store.list().getFirst();
         Files.write(store.directory().resolve(name), new byte[] {1});
-        assertThatThrownBy(this::result).hasMessageContaining(name + " has changed");
+        assertThatThrownBy(this::result).hasMessageContaining(Recounting.FAILED + name + " has changed");
         assertThat(damaged).containsExactly(name);
     }
 
@@ -440,6 +471,9 @@ class RecountServiceTest {
     private final class Archives implements LocalArchives {
         @Override
         public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
+            if (isWarming.getAsBoolean()) {
+                return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "it has stopped"));
+            }
             List<ArchivedSegment> wanted = segments.stream()
                     .filter(segment -> segment.lastStampMs() >= page.fromMs() && segment.firstStampMs() < page.toMs())
                     .toList();

@@ -494,7 +494,7 @@ class ParquetArchiveTest {
 
     private SampleSegment readWithDuckDb(ArchivedSegment segment) throws IOException, SQLException {
         SampleSegment read = new SampleSegment();
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:;async_threads=0;threads=1");
                 Statement sql = duckDb.createStatement()) {
             try (ResultSet row = sql.executeQuery(selectAll(segment.attempts()))) {
                 while (row.next()) {

@@ -44,7 +44,7 @@ final class RawArchive implements AutoCloseable {
         T read(ResultSet row) throws SQLException;
     }
 
-    private final Connection database = DriverManager.getConnection("jdbc:duckdb:");
+    private final Connection database = DriverManager.getConnection("jdbc:duckdb:;async_threads=0;threads=1");
 
     RawArchive(Path folder) throws SQLException {
         try (Statement statement = database.createStatement()) {
