@@ -60,12 +60,14 @@ public final class Database implements AutoCloseable {
     private final DuckDBConnection connection;
     private final long spillBytes;
     private final Map<String, String> values = new HashMap<>();
+    private int threads;
 
     public Database(Limits limits, Path spillFolder) {
+        threads = limits.threads();
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
-        settings.setProperty("threads", Integer.toString(limits.threads()));
+        settings.setProperty("threads", Integer.toString(threads));
         // It would start four for each core, and spin while it waits for them. See
         // journal/bugs/tiny-days-took-minutes.md.
         settings.setProperty("async_threads", "0");
@@ -133,6 +135,13 @@ public final class Database implements AutoCloseable {
             } catch (SQLException e) {
                 throw failure(e);
             }
+        }
+    }
+
+    void useThreads(int atLeast) {
+        if (atLeast > threads) {
+            execute("SET threads = " + atLeast);
+            threads = atLeast;
         }
     }
 

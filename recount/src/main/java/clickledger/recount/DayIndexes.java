@@ -46,8 +46,9 @@ final class DayIndexes {
         this.hashSample = database.number("SELECT xor(hash_of('short'), hash_of(repeat('and long', 9)))");
     }
 
-    /** Makes it if need be. Empty if the disk has no room for it. */
+    /** Makes it if need be. Empty if the disk has no room for it. It leaves the database with the threads to scan the day. */
     Optional<Path> of(ArchiveDay day) {
+        database.useThreads(limits.forRows(day.slots()).threads());
         String sources = day.segments().stream()
                 .map(segment -> day.file(segment).sha256())
                 .collect(joining(" ", hashSample + " ", ""));

@@ -8,6 +8,7 @@ package clickledger.recount;
  */
 public record Limits(int threads, long memoryBytes, long spillBytes, long rangeBytes, long reserveBytes) {
     private static final long BYTES_A_THREAD = 128L << 20;
+    private static final long ROWS_A_THREAD = 100_000;
 
     /** What a gathered row takes while it is sorted and joined. */
     private static final int BYTES_PER_HISTORY_ROW = 400;
@@ -31,6 +32,12 @@ public record Limits(int threads, long memoryBytes, long spillBytes, long rangeB
     public Limits withThreadsUpTo(int wanted) {
         int most = Math.clamp(memoryBytes / BYTES_A_THREAD, threads, Math.max(threads, wanted));
         return new Limits(most, memoryBytes, spillBytes, rangeBytes, reserveBytes);
+    }
+
+    /** With no more threads than so many rows can keep busy. Others would only be waited for. */
+    public Limits forRows(long rows) {
+        return new Limits(
+                Math.clamp(rows / ROWS_A_THREAD, 1, threads), memoryBytes, spillBytes, rangeBytes, reserveBytes);
     }
 
     public Limits withReserve(long bytes) {

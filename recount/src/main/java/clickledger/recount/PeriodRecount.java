@@ -1,6 +1,7 @@
 package clickledger.recount;
 
 import static clickledger.recount.PeriodBorders.DAY_MS;
+import static clickledger.recount.PeriodBorders.HORIZON_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -73,6 +74,7 @@ public final class PeriodRecount implements AutoCloseable {
     private long duplicatesDigest;
     private long voidsDigest;
     private long throughMs;
+    private long rowsAtHand;
     private boolean unfinished;
     private Consumer<Database> watcher = _ -> {};
 
@@ -145,6 +147,7 @@ public final class PeriodRecount implements AutoCloseable {
         throughMs = toMs;
         unfinished = true;
         if (hasRowsFrom(fromMs)) {
+            rowsAtHand = Math.max(rowsAtHand, archive.rowsAround(fromMs - HORIZON_MS));
             try (Database database = open(fromMs, throughMs, room())) {
                 archive.proveWhole(database, fromMs, throughMs - 1);
                 defineChanges(database, attemptsFrom(fromMs), "corrections");
@@ -342,7 +345,7 @@ public final class PeriodRecount implements AutoCloseable {
 
     /**
      * Judges a range of ids in a slice of stamps, in as many passes over the files as it takes for each pass to fit in memory and on the
-     * disk. The tables {@code corrections} and {@code findings} of each pass go to the caller.
+     * disk. The tables {@code corrections} and {@code findings} of each pass that has suspects go to the caller.
      */
     private void pass(long fromMs, long toMs, HashSlice ids, BiConsumer<Database, Counts> into) {
         Limits room = room();
@@ -352,7 +355,11 @@ public final class PeriodRecount implements AutoCloseable {
             try {
                 SliceRecount slice = new SliceRecount(
                         database, archive, oldRows(database, ids), room, ids, borders.endMs(), fromMs, toMs);
-                parts = room.passesOver(slice.findSuspects());
+                long suspects = slice.findSuspects();
+                if (suspects == 0) {
+                    return;
+                }
+                parts = room.passesOver(suspects);
                 if (parts <= 1 || ids.isNarrow()) {
                     found = slice.judgeSuspects();
                 }
@@ -439,8 +446,13 @@ public final class PeriodRecount implements AutoCloseable {
                 row -> voidsDigest += Totals.read(row, 2).digest());
     }
 
+    /** About how many rows its statements read. */
+    long rowsAtHand() {
+        return rowsAtHand;
+    }
+
     private Limits room() {
-        return limits.withFreeDisk(scratch.freeBytes());
+        return limits.forRows(rowsAtHand).withFreeDisk(scratch.freeBytes());
     }
 
     private Database open(long fromMs, long toMs, Limits room) {

@@ -74,6 +74,11 @@ final class ProvenArchive {
                 .toList();
     }
 
+    /** Of all segments that the manifest gives along with those from a stamp on. */
+    long rowsAround(long firstMs) {
+        return manifest.apply(firstMs).stream().mapToLong(SegmentFiles::rows).sum();
+    }
+
     /** SQL for the rows of one kind in the given segments. */
     String table(Kind kind, Collection<SegmentFiles> of) {
         files(kind, of).forEach(file -> hashesRead.put(file.name(), file.sha256()));

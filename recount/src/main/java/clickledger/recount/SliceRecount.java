@@ -67,10 +67,15 @@ final class SliceRecount {
         }
         database.set("of_ids", "judged");
         database.set("thinned", true);
-        load(Kind.VERDICTS, recentVerdicts());
+        boolean judged = database.number("SELECT count(*) FROM judged") > 0;
+        if (judged) {
+            load(Kind.VERDICTS, recentVerdicts());
+        }
         load(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs));
-        loadUntilSettled();
-        reloadDelicateIds();
+        loadUntilSettled(judged);
+        if (database.number("SELECT count(*) FROM verdict_history WHERE is_thinned") > 0) {
+            reloadDelicateIds();
+        }
         judge();
         if (!ids.isNarrow()) {
             // What follows needs the room.
@@ -87,8 +92,7 @@ final class SliceRecount {
         return archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
     }
 
-    private void loadUntilSettled() {
-        boolean judged = database.number("SELECT count(*) FROM judged") > 0;
+    private void loadUntilSettled(boolean judged) {
         for (boolean loadedMore = true; loadedMore; ) {
             database.set("followed", "attempt_history");
             loadedMore = loadNeeded(
@@ -158,9 +162,9 @@ final class SliceRecount {
         if (unread.isEmpty()) {
             return false;
         }
-        long before = historyRows();
+        long before = historyRows(kind);
         gather(kind, archive.table(kind, unread));
-        return historyRows() > before;
+        return historyRows(kind) > before;
     }
 
     private void gather(Kind kind, String newRows) {
@@ -183,7 +187,8 @@ final class SliceRecount {
 
     /** Applies the rules to the gathered rows. */
     private void judge() {
-        long ranges = ids.isNarrow() ? 1 : limits.rangesOfHistory(historyRows());
+        long ranges =
+                ids.isNarrow() ? 1 : limits.rangesOfHistory(historyRows(Kind.ATTEMPTS) + historyRows(Kind.VERDICTS));
         if (ranges > MAX_RANGES_UNSORTED) {
             database.execute("""
                     CREATE OR REPLACE TABLE attempt_history AS FROM attempt_history ORDER BY id_hash;
@@ -213,8 +218,8 @@ final class SliceRecount {
         }
     }
 
-    private long historyRows() {
+    private long historyRows(Kind kind) {
         return database.number(
-                "SELECT (SELECT count(*) FROM attempt_history) + (SELECT count(*) FROM verdict_history)");
+                "SELECT count(*) FROM " + (kind == Kind.ATTEMPTS ? "attempt_history" : "verdict_history"));
     }
 }

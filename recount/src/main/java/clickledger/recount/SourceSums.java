@@ -151,7 +151,8 @@ public final class SourceSums implements AutoCloseable {
     }
 
     private Database open() {
-        return new Database(limits.withFreeDisk(scratch.freeBytes()), scratch.resolve("spill"));
+        return new Database(
+                limits.forRows(recount.rowsAtHand()).withFreeDisk(scratch.freeBytes()), scratch.resolve("spill"));
     }
 
     @Override

@@ -44,7 +44,7 @@ final class Suspects {
         if (day.isEmpty()
                 && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO
                         <= rows(earlier)) {
-            suspect(hashes(grace, BILLED), ids.test("id_hash"));
+            suspect(grace, BILLED, ids.test("id_hash"));
             return;
         }
         long rows = (long) (rows(horizon) * ids.share()) + database.number("SELECT count(*) FROM recent_verdicts");
@@ -53,22 +53,31 @@ final class Suspects {
         for (HashSlice range : ranges) {
             try (SeenHashes filter = new SeenHashes(range, rows / ranges.size())) {
                 seen = filter;
+                // A call of Java costs far more than the test of the range.
+                String seenBefore = range.test("id_hash") + " AND seen_before(id_hash)";
                 // Of two billed attempts either may come second; everything else must come before both.
-                note("recent_verdicts");
-                note(hashes(earlier, "true"));
-                note(hashes(grace, "NOT " + BILLED));
-                suspect(hashes(day, "true"), "seen_before(id_hash)");
-                suspect(hashes(grace, BILLED), "seen_before(id_hash)");
+                note("recent_verdicts", seenBefore);
+                if (!earlier.isEmpty()) {
+                    note(hashes(earlier, "true"), seenBefore);
+                }
+                if (!grace.isEmpty()) {
+                    note(hashes(grace, "NOT " + BILLED), seenBefore);
+                }
+                suspect(day, "true", seenBefore);
+                suspect(grace, BILLED, seenBefore);
             }
         }
     }
 
-    private void note(String hashes) {
-        database.number("SELECT count(*) FROM " + hashes + " WHERE seen_before(id_hash)");
+    private void note(String hashes, String seenBefore) {
+        database.number("SELECT count(*) FROM " + hashes + " WHERE " + seenBefore);
     }
 
-    private void suspect(String hashes, String test) {
-        database.execute("INSERT INTO suspects SELECT DISTINCT id_hash FROM " + hashes + " WHERE " + test);
+    private void suspect(List<SegmentFiles> segments, String filter, String test) {
+        if (!segments.isEmpty()) {
+            database.execute(
+                    "INSERT INTO suspects SELECT DISTINCT id_hash FROM " + hashes(segments, filter) + " WHERE " + test);
+        }
     }
 
     private void seenBefore(DuckDBDataChunkReader arguments, DuckDBWritableVector results) {

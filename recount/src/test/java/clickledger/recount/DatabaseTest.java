@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +140,18 @@ class DatabaseTest {
                 Thread.ofPlatform().name("limited")::start);
 
         assertThat(threads.join()).isEqualTo(2);
+    }
+
+    @Test
+    void itsThreadsFollowTheRowsUpToTheLimit(@TempDir Path folder) {
+        Limits most = new Limits(3, 1 << 30, 0);
+        try (Database small = new Database(most.forRows(0), folder)) {
+            assertThat(LongStream.of(1000, 200_000, 1000, 1_000_000_000).map(rows -> {
+                        small.useThreads(most.forRows(rows).threads());
+                        return small.number("SELECT current_setting('threads')");
+                    }))
+                    .containsExactly(1L, 2L, 2L, 3L);
+        }
     }
 
     private static String nameOf(File thread) {

@@ -1,9 +1,5 @@
 package clickledger.core.sealing;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.HashSet;
-import java.util.Set;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
@@ -14,7 +10,11 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -88,29 +88,29 @@ final class Recounter {
         askThoseLeft(request);
         CompletableFuture<Recounting.Progress> answer = call(request, POLL_TIMEOUT_MS);
         int asked = node;
-        return answer
-                .thenApply(progress -> {
-                    Recounting.Result result = progress.result();
-                    if (result == null) {
-                        running.add(asked);
-                        throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + asked);
-                    }
-                    running.clear();
-                    return result;
-                });
+        return answer.thenApply(progress -> {
+            Recounting.Result result = progress.result();
+            if (result == null) {
+                running.add(asked);
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + asked);
+            }
+            running.clear();
+            return result;
+        });
     }
 
     private void askThoseLeft(Recounting.Recount request) {
         for (int left : candidates()) {
             if (left != node && running.contains(left) && beingAsked.add(left)) {
-                context.loop().whenDone(context.shards().callNode(left, request, POLL_TIMEOUT_MS), (progress, failure) -> {
-                    beingAsked.remove(left);
-                    if (failure == null && progress.result() != null) {
-                        finishedOn = left;
-                    } else if (failure != null && begins(Refusal.of(failure), Recounting.FAILED)) {
-                        running.remove(left);
-                    }
-                });
+                context.loop()
+                        .whenDone(context.shards().callNode(left, request, POLL_TIMEOUT_MS), (progress, failure) -> {
+                            beingAsked.remove(left);
+                            if (failure == null && progress.result() != null) {
+                                finishedOn = left;
+                            } else if (failure != null && begins(Refusal.of(failure), Recounting.FAILED)) {
+                                running.remove(left);
+                            }
+                        });
             }
         }
     }

@@ -97,6 +97,12 @@ final class Export {
         return hashes.size() + 1;
     }
 
+    long sizeBytes() {
+        return hashes.keySet().stream()
+                .mapToLong(name -> path(name).toFile().length())
+                .sum();
+    }
+
     Path path(String name) {
         return folder.resolve(name);
     }

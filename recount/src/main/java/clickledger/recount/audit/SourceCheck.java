@@ -43,7 +43,7 @@ record SourceCheck(Export export, int shard, Limits limits, Scratch scratch) {
                 "is missing, or not the file that the seal names");
         Path path = export.path(folder + sealed.name());
         String rows = Database.parquet(List.of(path));
-        try (Database database = new Database(limits, scratch.resolve("spill"))) {
+        try (Database database = new Database(limits.forRows(sealed.rows()), scratch.resolve("spill"))) {
             require(ShapeCheck.columns(database, rows).equals(COLUMNS), "has other columns than its table");
             require(
                     database.number("SELECT count(*) FROM " + rows) == sealed.rows(),

@@ -44,11 +44,17 @@ public final class Verifier {
             long comparedRows,
             List<SealedPeriod.Gap> gaps) {}
 
-    private final Limits limits;
+    private static final int LEAST_BYTES_A_ROW = 10;
+
+    private final Limits most;
     private final Path scratchParent;
 
+    /** Its threads are as many as the largest export so far has needed. */
+    private Limits limits;
+
     public Verifier(Limits limits, Path scratchParent) {
-        this.limits = limits;
+        this.most = limits;
+        this.limits = limits.forRows(0);
         this.scratchParent = scratchParent;
     }
 
@@ -74,7 +80,7 @@ public final class Verifier {
         Export previous = null;
         for (Path folder : folders) {
             try (Scratch scratch = new Scratch(scratchParent)) {
-                Export export = new Export(folder, limits.threads());
+                Export export = read(folder);
                 verified.add(verify(export, known, scratch));
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
@@ -108,7 +114,7 @@ public final class Verifier {
         for (Path folder : byPeriod.headMap(later.period(), false).reversed().values()) {
             try (Scratch scratch = new Scratch(scratchParent);
                     Database database = open(scratch)) {
-                Export export = new Export(folder, limits.threads());
+                Export export = read(folder);
                 if (export.seal().period().plusDays(1).equals(later.period())) {
                     requireFollows(export, later);
                 }
@@ -129,7 +135,7 @@ public final class Verifier {
         try (Database database = open(scratch)) {
             new ShapeCheck(export, database).run();
         }
-        RecountCheck recount = new RecountCheck(export, limits, scratch);
+        RecountCheck recount = new RecountCheck(export, most, scratch);
         long comparedRows = 0;
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
             comparedRows += checkClickShard(export, shard, recount, known, scratch);
@@ -224,6 +230,13 @@ public final class Verifier {
         if (shard.firstInvoiceNumber() != expected) {
             throw new BrokenArchiveException(Export.SEAL, "has a gap in its invoice numbers at " + expected);
         }
+    }
+
+    private Export read(Path folder) throws IOException {
+        Export export = new Export(folder, most.threads());
+        limits = limits.withThreadsUpTo(
+                most.forRows(export.sizeBytes() / LEAST_BYTES_A_ROW).threads());
+        return export;
     }
 
     private Database open(Scratch scratch) {

@@ -1,8 +1,5 @@
 package clickledger.server.recount;
 
-import clickledger.core.replica.Refusal;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CompletionException;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -12,10 +9,13 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.SegmentFiles;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,9 @@ final class ManifestWindow {
                 read();
                 return;
             } catch (CompletionException failure) {
-                if (!(failure.getCause() instanceof Refusal) || tries == MAX_TRIES || Thread.currentThread().isInterrupted()) {
+                if (!(failure.getCause() instanceof Refusal)
+                        || tries == MAX_TRIES
+                        || Thread.currentThread().isInterrupted()) {
                     throw new IllegalStateException("can't read the manifest: " + failure.getMessage(), failure);
                 }
                 LockSupport.parkNanos(PAUSE_NS);

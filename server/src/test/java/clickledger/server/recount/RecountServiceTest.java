@@ -1,8 +1,5 @@
 package clickledger.server.recount;
 
-import clickledger.core.replica.Refusal;
-import java.util.function.BooleanSupplier;
-import clickledger.cluster.machine.LowPriorityThreads;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -29,6 +26,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
@@ -52,6 +50,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
