@@ -261,6 +261,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [The runbook named the wrong cure for a recount with no room](2027-01-07-room-for-a-recount.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
+- [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
 - [A seal outlived the files that it carries](2027-01-07-seal-without-its-carried-files.md)
 - [One stale ledger replica stopped all sealing on four nodes](2027-01-07-stale-ledger-replica.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
