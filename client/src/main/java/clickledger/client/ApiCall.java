@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.Objects;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
@@ -13,7 +14,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One request other than a batch, tried on one node after another for as long as that is safe and may help. */
+/**
+ * One request other than a batch, tried on one node after another for as long as that is safe and may help. A cluster that is
+ * slow gets the whole timeout. One that is down, as its refused connections show, does not.
+ */
 final class ApiCall extends Retried<Response> {
     /** A read's first try may meet a connection that has died in silence. The later ones are given all the time. */
     private static final Duration FIRST_SILENCE = Duration.ofSeconds(20);
@@ -25,20 +29,35 @@ final class ApiCall extends Retried<Response> {
             Pattern.compile("/v1/advertisers/[0-9]+/(ads|(ads/[0-9]+/)?counts)\\?");
 
     private final ApiRequest request;
+    private final Duration outageTimeout;
+    private final long startNs = System.nanoTime();
+    private volatile String obstacle = "no node has answered yet";
+    private @Nullable Long outageSeenNs;
     private int tries;
     private boolean metSilence;
     private int unreachable;
 
-    ApiCall(Nodes nodes, ApiRequest request) {
+    ApiCall(Nodes nodes, ApiRequest request, Duration outageTimeout) {
         super(nodes, request.timeout());
+        this.outageTimeout = outageTimeout;
         this.request = request;
+    }
+
+    boolean hasTaken(Duration time) {
+        return System.nanoTime() - startNs >= time.toNanos();
+    }
+
+    /** Why the last try failed. */
+    String obstacle() {
+        return obstacle;
     }
 
     @Override
     CompletableFuture<Response> nextTry(Duration patience) {
         boolean isBrief =
                 request.isRead() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
-        ApiRequest next = isBrief ? request.withTimeout(FIRST_SILENCE) : request;
+        Duration silence = isBrief || patience.compareTo(FIRST_SILENCE) < 0 ? FIRST_SILENCE : patience;
+        ApiRequest next = silence.compareTo(request.timeout()) < 0 ? request.withTimeout(silence) : request;
         return request.isRead() && DASHBOARD_PATH.matcher(request.path()).lookingAt()
                 ? nodes.sendHedged(next, nextWay(), patience)
                 : nodes.send(next, nextWay(), patience);
@@ -58,7 +77,10 @@ final class ApiCall extends Retried<Response> {
     @Override
     boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
         metSilence |= failure instanceof NoAnswerException;
-        if (!lastTry && worthRepeating(response, failure)) {
+        if (!lastTry && worthRepeating(response, failure) && !hasOutageLasted()) {
+            obstacle = response != null
+                    ? ApiException.explain(response)
+                    : String.valueOf(Objects.requireNonNull(failure).getMessage());
             return false;
         }
         if (response != null) {
@@ -72,6 +94,17 @@ final class ApiCall extends Retried<Response> {
     @Override
     void giveUp(String why) {
         result.completeExceptionally(new ApiException(0, why));
+    }
+
+    private boolean hasOutageLasted() {
+        if (!nodes.areMostDown()) {
+            outageSeenNs = null;
+            return false;
+        }
+        if (outageSeenNs == null) {
+            outageSeenNs = System.nanoTime();
+        }
+        return System.nanoTime() - outageSeenNs >= outageTimeout.toNanos();
     }
 
     private boolean worthRepeating(@Nullable Response response, @Nullable Throwable failure) {

@@ -39,6 +39,7 @@ public final class ClickLedgerClient implements AutoCloseable {
     private final Set<Retried<?>> underWay = ConcurrentHashMap.newKeySet();
     private final Duration writeTimeout;
     private final Duration readTimeout;
+    private final Duration outageTimeout;
     private final boolean hedging;
     private final int batchItems;
     private final Duration linger;
@@ -65,6 +66,10 @@ public final class ClickLedgerClient implements AutoCloseable {
         buffer = new SendBuffer(options.bufferBytes);
         writeTimeout = options.writeTimeout;
         readTimeout = options.readTimeout;
+        outageTimeout = options.outageTimeout;
+        if (options.onDelay != null) {
+            new DelayNotices(nodes, underWay, outageTimeout, options.onDelay).start();
+        }
         hedging = options.hedging;
         batchItems = options.batchItems;
         linger = options.linger;
@@ -262,7 +267,7 @@ public final class ClickLedgerClient implements AutoCloseable {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
         String key = method.equals("POST") ? UUID.randomUUID().toString() : null;
         return start(new ApiCall(
-                nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key)));
+                nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key), outageTimeout));
     }
 
     private static JsonNode parse(Response response) {

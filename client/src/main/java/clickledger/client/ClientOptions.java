@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.function.Consumer;
 import clickledger.client.http.BaseUrl;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,7 +32,12 @@ public final class ClientOptions {
     int ioThreads = 1;
     Duration stallTimeout = Duration.ofMillis(300);
     Duration writeTimeout = Duration.ofMinutes(10);
-    Duration readTimeout = Duration.ofSeconds(15);
+    Duration readTimeout = Duration.ofMinutes(2);
+    Duration outageTimeout = Duration.ofSeconds(15);
+
+    @Nullable
+    Consumer<String> onDelay;
+
     boolean strictOrder;
     boolean routing = true;
     boolean hedging = true;
@@ -97,6 +103,18 @@ public final class ClientOptions {
     /** How long any other request is waited for and repeated. */
     public ClientOptions readTimeout(Duration timeout) {
         this.readTimeout = checked(timeout);
+        return this;
+    }
+
+    /** Such a request fails sooner, once most of the given nodes have taken no connection for this long. */
+    public ClientOptions outageTimeout(Duration timeout) {
+        this.outageTimeout = checked(timeout);
+        return this;
+    }
+
+    /** While such a request outlasts the {@link #outageTimeout}, the listener is told why at that interval, on an I/O thread. */
+    public ClientOptions onDelay(Consumer<String> listener) {
+        this.onDelay = listener;
         return this;
     }
 

@@ -78,7 +78,8 @@ public final class ClusterOptions {
 
     /** The client's settings, to be tuned and opened by the caller. */
     public ClientOptions client() throws IOException {
-        ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new));
+        ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new))
+                .onDelay(obstacle -> System.err.println("still trying: " + obstacle));
         Path token = givenOrInDirectory(tokenFile, NewCluster.ADMIN_TOKEN_FILE);
         String variable = takesTokenVariable && tokenFile == null ? System.getenv(TOKEN_VARIABLE) : null;
         if (variable != null && !variable.isBlank()) {

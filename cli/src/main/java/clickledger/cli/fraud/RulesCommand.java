@@ -45,7 +45,7 @@ public final class RulesCommand {
         body.put("reason", reason);
         body.put("public_reason", publicReason);
         try (ClickLedgerClient client = cluster.client().open()) {
-            new RuleWatch(client, output).follow(client.post("/v1/rules/" + id + "/retract", body));
+            new RuleWatch(client, output).follow(client.postRepeatable("/v1/rules/" + id + "/retract", body));
         }
     }
 }

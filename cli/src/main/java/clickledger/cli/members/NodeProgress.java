@@ -56,7 +56,7 @@ final class NodeProgress {
             try {
                 return client.get(PATH);
             } catch (ApiException e) {
-                if ((e.status() != 0 && e.status() != 503)
+                if (!e.isTemporary()
                         || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }

@@ -1,5 +1,6 @@
 package clickledger.cli.status;
 
+import clickledger.client.ClientOptions;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
@@ -22,7 +23,9 @@ import tools.jackson.databind.JsonNode;
 public final class StatusCommand implements Callable<Integer> {
     private static final Duration WATCH_INTERVAL = Duration.ofSeconds(2);
     private static final Duration WAIT_INTERVAL = Duration.ofMillis(500);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    /** For a look that is followed by another. A single one has the client's whole patience. */
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
 
     @Mixin
     private ClusterOptions cluster;
@@ -48,8 +51,11 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startNs = System.nanoTime();
-        try (ClickLedgerClient client =
-                cluster.client().readTimeout(READ_TIMEOUT).open()) {
+        ClientOptions options = cluster.client();
+        if (watch || wait != null) {
+            options.readTimeout(LOOK_TIMEOUT);
+        }
+        try (ClickLedgerClient client = options.open()) {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
                 Look look = wait == null
                         ? Look.at(client)

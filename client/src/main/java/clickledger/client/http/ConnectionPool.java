@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -106,6 +107,13 @@ final class ConnectionPool {
         }
     }
 
+    /** A node that takes the connection and is late with its handshake is slow, and not down. */
+    private IOException whyUnopened(Throwable failure) {
+        return failure.getCause() instanceof SslHandshakeTimeoutException
+                ? new NotSentException(url + " did not answer the TLS handshake in time", null)
+                : new UnreachableException(url, failure);
+    }
+
     private IOException stalled() {
         return new IOException(url + " stopped answering");
     }
@@ -165,7 +173,7 @@ final class ConnectionPool {
                 }
                 opening--;
                 if (opened == null) {
-                    IOException failure = new UnreachableException(url, cause);
+                    IOException failure = whyUnopened(cause);
                     if (connections.contains(this)) {
                         failWaiting(failure);
                     }

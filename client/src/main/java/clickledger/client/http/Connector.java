@@ -32,6 +32,9 @@ public final class Connector {
     private static final int CONNECT_TIMEOUT_MS = 3_000;
     private static final int MAX_RESPONSE_BYTES = 512 << 20;
 
+    /** A node would otherwise drop a slow read after 4 s, and each repeat would begin anew. Many proxies wait for 60 s. */
+    private static final String WAIT_FOR_SLOW_WORK = "wait=50";
+
     private final @Nullable String authorization;
     private final boolean hasOwnCa;
     private @Nullable Tls tls;
@@ -144,6 +147,9 @@ public final class Connector {
         }
         if (request.isRead()) {
             EndMark.askFor(message.headers());
+        }
+        if (request.isRead() || request.idempotencyKey() != null) {
+            message.headers().set("prefer", WAIT_FOR_SLOW_WORK);
         }
         if (request.idempotencyKey() != null) {
             message.headers().set("idempotency-key", request.idempotencyKey());

@@ -35,6 +35,7 @@ final class NodeEndpoint {
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile long waitingSinceNs = System.nanoTime();
     private volatile boolean healthy;
+    private volatile boolean down;
     private volatile boolean advised = true;
 
     /** Two threads may lose each other's update, which costs one sample. */
@@ -82,6 +83,18 @@ final class NodeEndpoint {
 
     boolean healthy() {
         return healthy;
+    }
+
+    /** Whether it took no connection when it was last tried, from this client or from a proxy. */
+    boolean isDown() {
+        return down;
+    }
+
+    private void noteWhetherDown(@Nullable Response response, @Nullable Throwable failure) {
+        boolean found = response == null ? failure instanceof UnreachableException : response.isProxyRefused();
+        if (down != found) {
+            down = found;
+        }
     }
 
     /** Whether neither the routes nor the client's own experience speak against it. */
@@ -177,6 +190,7 @@ final class NodeEndpoint {
         }
         Callbacks.whenDone(answer, (response, failure) -> {
             unanswered.decrementAndGet();
+            noteWhetherDown(response, failure);
             if (failure instanceof UnreachableException) {
                 healthy = false;
             } else if (Race.confirmsAll(response) && !request.isRead()) {
@@ -255,6 +269,7 @@ final class NodeEndpoint {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         Callbacks.whenDone(answer, (response, failure) -> {
             Check check = new Check(askedNs, System.nanoTime());
+            noteWhetherDown(response, failure);
             if (response != null || failure instanceof NoAnswerException) {
                 lateness.checked(check.tookNs(), usualCheckNs(all));
             }

@@ -98,6 +98,12 @@ public final class Nodes implements AutoCloseable {
         return steering.all().size();
     }
 
+    /** Whether most of the given nodes take no connections. Those that were learned may merely be out of this network's reach. */
+    public boolean areMostDown() {
+        List<NodeEndpoint> given = steering.given();
+        return 2 * given.stream().filter(NodeEndpoint::isDown).count() > given.size();
+    }
+
     public Routes routes() {
         return steering.routes();
     }

@@ -21,6 +21,11 @@ public record Response(int status, String mediaType, long retryAfterMs, byte[] b
         return isOverloaded() && mediaType.equals("application/problem+json");
     }
 
+    /** A 504, in contrast, may come of a node that is only slow. */
+    boolean isProxyRefused() {
+        return status == 502;
+    }
+
     /** Edge networks have codes of their own for it, from 520 on. */
     boolean isProxyWithoutNode() {
         return status == 502 || status == 504 || status >= 520;

@@ -40,6 +40,10 @@ final class Steering {
         return view.routes;
     }
 
+    List<NodeEndpoint> given() {
+        return given;
+    }
+
     List<NodeEndpoint> all() {
         return view.all;
     }

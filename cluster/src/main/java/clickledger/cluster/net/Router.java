@@ -72,7 +72,13 @@ public final class Router implements Shards {
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        LeaderCall<R> call = new LeaderCall<>(shard, request, loop.elapsedMs() + timeoutMs);
+        return callLeader(shard, request, timeoutMs, timeoutMs);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs, long patienceMs) {
+        long nowMs = loop.elapsedMs();
+        LeaderCall<R> call = new LeaderCall<>(shard, request, nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
         long id = callIds.incrementAndGet();
         unanswered.put(id, call);
         call.attempt(0);
@@ -149,16 +155,18 @@ public final class Router implements Shards {
         private final ShardId shard;
         private final Request<R> request;
         private final long deadlineMs;
+        private final long answerDeadlineMs;
         private int tries;
         private OptionalInt asked = OptionalInt.empty();
         private boolean inFlight;
         private boolean maybeStored;
         private boolean answered;
 
-        LeaderCall(ShardId shard, Request<R> request, long deadlineMs) {
+        LeaderCall(ShardId shard, Request<R> request, long deadlineMs, long answerDeadlineMs) {
             this.shard = shard;
             this.request = request;
             this.deadlineMs = deadlineMs;
+            this.answerDeadlineMs = answerDeadlineMs;
         }
 
         /** Doesn't wait for a deposed leader, which may be paused or cut off. */
@@ -192,7 +200,7 @@ public final class Router implements Shards {
                 return;
             }
             Futures.whenDone(
-                    callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - loop.elapsedMs())),
+                    callReplica(leader.getAsInt(), shard, request, Math.max(1, answerDeadlineMs - loop.elapsedMs())),
                     (value, failure) -> {
                         if (failure == null) {
                             succeeded(value);

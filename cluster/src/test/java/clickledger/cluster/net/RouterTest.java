@@ -106,6 +106,28 @@ class RouterTest {
         assertThat(answer.join()).isEqualTo(new Answer(3));
     }
 
+    @Test
+    void aPatientCallAwaitsASlowLeaderButNotAMissingOne() {
+        Router router = nodes.getFirst().router;
+        assertThat(router.callLeader(SHARD, new Ask(), 50, 10 * PATIENT_MS).exceptionally(_ -> null))
+                .succeedsWithin(Duration.ofMillis(PATIENT_MS))
+                .isNull();
+
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Answer> slow = new CompletableFuture<>();
+        nodes.getFirst().lead(1, () -> {
+            asked.complete(null);
+            return slow;
+        });
+        var _ = router.callLeader(SHARD, new Ask(), PATIENT_MS);
+        assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
+        var patient = router.callLeader(SHARD, new Ask(), 50, 10 * PATIENT_MS);
+        assertThat(router.callLeader(SHARD, new Ask(), 100).exceptionally(_ -> null).join()).isNull();
+
+        slow.complete(new Answer(1));
+        assertThat(patient.join()).isEqualTo(new Answer(1));
+    }
+
     /** The first try gets its stamp when it arrives, and by then the click may be valid. */
     @Test
     void aClickIsNotRejectedAsInTheFutureWhileAnEarlierTryMayYetCountIt() {

@@ -15,6 +15,11 @@ public interface Shards {
     /** Asks the shard's leader, and asks again across leader changes until the timeout. */
     <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs);
 
+    /** The same, but a leader that has the request is awaited until {@code patienceMs} from now, so that its work is not lost. */
+    default <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs, long patienceMs) {
+        return callLeader(shard, request, timeoutMs);
+    }
+
     /** Asks the shard's replica on one node, once, whether it leads or not. */
     <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs);
 

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.regex.Matcher;
 import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,9 @@ public final class Call {
     static final int MAX_LIMIT = 10_000;
     /** A plus sign that the client didn't escape arrives as a space. */
     private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
+
+    private static final Pattern PREFERRED_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *([0-9]{1,9}) *(?:$|[,;])");
+    private static final long MAX_PATIENCE_MS = 60_000;
 
     private final Exchange exchange;
     private final RequestHead head;
@@ -61,6 +65,12 @@ public final class Call {
 
     public @Nullable String header(CharSequence name) {
         return head.headers().get(name);
+    }
+
+    /** How long the client would wait for a shard's slow work, by {@code Prefer: wait=SECONDS}; 0 if it doesn't say. */
+    long patienceMs() {
+        Matcher wait = PREFERRED_WAIT.matcher(Objects.requireNonNullElse(header("prefer"), ""));
+        return wait.find() ? Math.min(1000 * Long.parseLong(wait.group(1)), MAX_PATIENCE_MS) : 0;
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The shards as one client's read reaches them: in its token's turn, and only while it is wanted. */
+/** The shards as one client's read reaches them: in its token's turn, and for as long as it is wanted. */
 record CallersShards(Shards shards, Call call) implements Shards {
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        return call.whileWanted(() -> shards.callLeader(shard, inTurn(shard, request), timeoutMs));
+        // A route that gives a shard less than the usual time can do without its answer.
+        long patienceMs = timeoutMs < NodeServices.READ_TIMEOUT_MS ? 0 : call.patienceMs();
+        return call.whileWanted(() -> shards.callLeader(shard, inTurn(shard, request), timeoutMs, patienceMs));
     }
 
     @Override

@@ -1,0 +1,67 @@
+package clickledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.client.StubNode.Answer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A slow cluster is waited for, and one that is down is not. */
+@Timeout(120)
+class PatienceTest {
+    private static final Answer LATE = new Answer(503, "{\"detail\":\"node 1 did not answer in time\"}");
+
+    @Test
+    void aSlowClusterIsAskedPastTheTimeForAnOutageAndTheUserIsToldWhy() throws IOException {
+        Set<String> notices = ConcurrentHashMap.newKeySet();
+        try (Socket down = refusing();
+                StubNode slow = new StubNode(_ ->
+                        notices.contains("node 1 did not answer in time (HTTP 503)") ? new Answer(200, "{}") : LATE);
+                ClickLedgerClient client =
+                        to(slow.url(), slow.url(), urlOf(down)).onDelay(notices::add).open()) {
+            assertThat(client.get("/v1/periods")).isEmpty();
+        }
+    }
+
+    @Test
+    void aClusterWithoutMostOfItsNodesIsGivenUp() throws IOException {
+        try (Socket down = refusing();
+                Socket alsoDown = refusing();
+                StubNode survivor = StubNode.answering(LATE);
+                ClickLedgerClient client =
+                        to(survivor.url(), urlOf(down), urlOf(alsoDown)).open()) {
+            assertThatThrownBy(() -> client.get("/v1/periods")).isInstanceOf(ApiException.class);
+        }
+    }
+
+    @Test
+    void soIsAProxyThatReachesNoNode() throws IOException {
+        try (StubNode proxy = StubNode.answering(new Answer(502, "Bad Gateway"));
+                ClickLedgerClient client = to(proxy.url()).routing(false).open()) {
+            assertThatThrownBy(() -> client.get("/v1/periods")).hasMessageContaining("502");
+        }
+    }
+
+    private static ClientOptions to(String... urls) {
+        return ClickLedgerClient.to(urls).readTimeout(Duration.ofDays(1)).outageTimeout(Duration.ofMillis(100));
+    }
+
+    /** It holds a port on which nobody listens. */
+    private static Socket refusing() throws IOException {
+        Socket socket = new Socket();
+        socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return socket;
+    }
+
+    private static String urlOf(Socket socket) {
+        return "http://127.0.0.1:" + socket.getLocalPort();
+    }
+}
