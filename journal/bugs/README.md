@@ -379,3 +379,4 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`void --retract --verdict-id rule-N` withdrew that rule's own voids](2027-01-08-stem-withdraws-a-rules-voids.md)
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)
+- [Commands gave up on a cluster that was only slow](2027-01-09-commands-gave-up-on-a-slow-cluster.md)

@@ -1,6 +1,5 @@
 package clickledger.client;
 
-import java.util.Objects;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
@@ -9,6 +8,7 @@ import clickledger.client.http.Response;
 import clickledger.client.http.UnreachableException;
 import clickledger.client.http.Way;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

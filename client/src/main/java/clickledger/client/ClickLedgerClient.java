@@ -267,7 +267,9 @@ public final class ClickLedgerClient implements AutoCloseable {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
         String key = method.equals("POST") ? UUID.randomUUID().toString() : null;
         return start(new ApiCall(
-                nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key), outageTimeout));
+                nodes,
+                new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key),
+                outageTimeout));
     }
 
     private static JsonNode parse(Response response) {

@@ -1,11 +1,11 @@
 package clickledger.client;
 
-import java.util.function.Consumer;
 import clickledger.client.http.BaseUrl;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a client that has not been opened yet. Start with {@link ClickLedgerClient#to}. */

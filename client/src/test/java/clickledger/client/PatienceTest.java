@@ -25,8 +25,9 @@ class PatienceTest {
         try (Socket down = refusing();
                 StubNode slow = new StubNode(_ ->
                         notices.contains("node 1 did not answer in time (HTTP 503)") ? new Answer(200, "{}") : LATE);
-                ClickLedgerClient client =
-                        to(slow.url(), slow.url(), urlOf(down)).onDelay(notices::add).open()) {
+                ClickLedgerClient client = to(slow.url(), slow.url(), urlOf(down))
+                        .onDelay(notices::add)
+                        .open()) {
             assertThat(client.get("/v1/periods")).isEmpty();
         }
     }

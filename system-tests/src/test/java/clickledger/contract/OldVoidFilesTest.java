@@ -143,7 +143,11 @@ class OldVoidFilesTest {
     @Test
     void aVoidThatIsTooOldForItsClickIsRejectedEachTime() throws IOException {
         for (int run = 0; run < 2; run++) {
-            Command late = send("too-late", day(9));
+            // After a try with no answer, a rejection is not certain, and the command asks for the file again.
+            Command late = ManualCluster.eventually()
+                    .until(
+                            () -> send("too-late", day(9)),
+                            sent -> !sent.err().contains("an earlier try may be stored"));
             assertThat(late.out()).contains("1 bad");
             assertThat(late.err()).contains("event_time is over 60 days old");
         }

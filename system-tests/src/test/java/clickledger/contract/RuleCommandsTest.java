@@ -308,7 +308,10 @@ class RuleCommandsTest {
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {
             return JsonMapper.shared()
-                    .readTree(http.send(request, HttpResponse.BodyHandlers.ofString())
+                    .readTree(ManualCluster.eventually()
+                            .until(
+                                    () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+                                    answer -> answer.statusCode() != 503)
                             .body())
                     .required("rule_id")
                     .asString();

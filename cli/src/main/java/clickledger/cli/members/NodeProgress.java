@@ -56,8 +56,7 @@ final class NodeProgress {
             try {
                 return client.get(PATH);
             } catch (ApiException e) {
-                if (!e.isTemporary()
-                        || Thread.currentThread().isInterrupted()) {
+                if (!e.isTemporary() || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
                 onOutage.accept(String.valueOf(e.getMessage()));

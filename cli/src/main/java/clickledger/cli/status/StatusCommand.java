@@ -1,10 +1,10 @@
 package clickledger.cli.status;
 
-import clickledger.client.ClientOptions;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.ClientOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

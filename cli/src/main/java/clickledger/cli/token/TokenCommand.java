@@ -2,6 +2,7 @@ package clickledger.cli.token;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.core.tokens.Role;
 import clickledger.server.admin.auth.TokenRoutes;
@@ -77,9 +78,19 @@ public final class TokenCommand {
         // Checked here too, so that a secret given by mistake never gets into a URL.
         String path = "/v1/tokens/" + TokenRoutes.checkedName(name);
         try (ClickLedgerClient client = cluster.client().open()) {
-            JsonNode revoked = client.delete(path);
-            output.report(revoked, _ -> output.line("revoked %s", name));
-            warnOfUnreached(revoked, output);
+            boolean isOwn = client.get("/v1/whoami").required("name").asString().equals(name);
+            try {
+                JsonNode revoked = client.delete(path);
+                output.report(revoked, _ -> output.line("revoked %s", name));
+                warnOfUnreached(revoked, output);
+            } catch (ApiException refused) {
+                // A try whose answer was lost has revoked the token with which the next was sent.
+                if (!isOwn || !"unauthorized".equals(refused.code())) {
+                    throw refused;
+                }
+                output.report(Map.of("name", name), _ -> output.line("revoked %s", name));
+                output.progress("the answer was lost, so some nodes may have yet to learn of this");
+            }
         }
     }
 

@@ -78,7 +78,8 @@ public final class Router implements Shards {
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs, long patienceMs) {
         long nowMs = loop.elapsedMs();
-        LeaderCall<R> call = new LeaderCall<>(shard, request, nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
+        LeaderCall<R> call =
+                new LeaderCall<>(shard, request, nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
         long id = callIds.incrementAndGet();
         unanswered.put(id, call);
         call.attempt(0);

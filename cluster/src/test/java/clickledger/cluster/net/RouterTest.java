@@ -122,7 +122,10 @@ class RouterTest {
         var _ = router.callLeader(SHARD, new Ask(), PATIENT_MS);
         assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
         var patient = router.callLeader(SHARD, new Ask(), 50, 10 * PATIENT_MS);
-        assertThat(router.callLeader(SHARD, new Ask(), 100).exceptionally(_ -> null).join()).isNull();
+        assertThat(router.callLeader(SHARD, new Ask(), 100)
+                        .exceptionally(_ -> null)
+                        .join())
+                .isNull();
 
         slow.complete(new Answer(1));
         assertThat(patient.join()).isEqualTo(new Answer(1));

@@ -1,11 +1,11 @@
 package clickledger.server.http;
 
-import java.util.regex.Matcher;
 import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

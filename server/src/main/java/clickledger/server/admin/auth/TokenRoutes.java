@@ -132,7 +132,8 @@ public final class TokenRoutes {
         String sha256 = HexFormat.of().formatHex(Secrets.sha256(secret));
         TokenRequests.Create create = new TokenRequests.Create(
                 name, role, advertiserId, sha256, call.caller().name());
-        return node.forCall(call).ask(ShardId.CONTROL, create)
+        return node.forCall(call)
+                .ask(ShardId.CONTROL, create)
                 .thenCompose(token -> tellOrOutlastAllNodes()
                         .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token, false), unreached)));
     }
