@@ -23,6 +23,7 @@ public final class Raft {
     private final Effects effects;
     private final Output output;
     private final Log log;
+    private final LogIntake intake;
     private final ElectionTimer timer;
     private Write.Ballot ballot;
     private Role role = new Following(null);
@@ -55,6 +56,7 @@ public final class Raft {
         if (ballot.term() < log.lastTerm()) {
             ballot = new Write.Ballot(log.lastTerm(), null);
         }
+        intake = new LogIntake(log, output, effects, this::term, this::proveAtFloor);
         timer = new ElectionTimer(tuning, effects);
         timer.awaitTurn(self, null, log.voters());
         doubt = proven ? null : new Doubt(self, log, tuning, effects, this::term, this::takeFloor);
@@ -175,11 +177,7 @@ public final class Raft {
 
     /** The first of the entries that {@link #receive} would replace, or else the index behind the log's last. */
     public long firstReplacedBy(Message.Append append) {
-        boolean fits = append.term() >= term()
-                && append.previousIndex() >= log.commitIndex()
-                && log.has(append.previousIndex(), append.previousTerm());
-        int known = fits ? knownEntries(append) : append.entries().size();
-        return known < append.entries().size() ? append.previousIndex() + known + 1 : log.lastIndex() + 1;
+        return intake.firstReplacedBy(append);
     }
 
     public void stepDown() {
@@ -208,8 +206,14 @@ public final class Raft {
             case Message.Voted answer -> voted(from, run, answer);
             case Message.Recheck _ -> recheck(from);
             case Message.Rechecked _ -> rechecked(from, run);
-            case Message.Append append -> append(from, append);
-            case Message.Trimmed trimmed -> trimmed(from, trimmed);
+            case Message.Append append -> {
+ follow(from);
+ intake.append(from, append);
+}
+            case Message.Trimmed trimmed -> {
+ follow(from);
+ intake.trimmed(from, trimmed);
+}
             case Message.Heartbeat heartbeat -> heartbeat(from, heartbeat);
             case Message.TakeOver _ -> {
                 if (doubt == null) {
@@ -427,61 +431,6 @@ public final class Raft {
             log.commit(heartbeat.commitIndex());
         }
         output.send(leader, new Message.Heard(term(), heartbeat.round()));
-    }
-
-    private void append(MemberId leader, Message.Append append) {
-        follow(leader);
-        if (append.previousIndex() < log.commitIndex()) {
-            acknowledge(leader, log.commitIndex());
-            return;
-        }
-        if (!log.has(append.previousIndex(), append.previousTerm())) {
-            long hint =
-                    Math.max(log.commitIndex(), log.lastPossibleMatch(append.previousIndex(), append.previousTerm()));
-            output.send(leader, new Message.Rejected(term(), append.previousIndex(), hint, log.term(hint)));
-            return;
-        }
-        // A repeated or overtaken append must not drop the entries behind its own.
-        List<Entry> entries = append.entries();
-        int known = knownEntries(append);
-        if (known < entries.size()) {
-            Write.Entries fresh = new Write.Entries(
-                    append.previousIndex() + known + 1, List.copyOf(entries.subList(known, entries.size())));
-            log.dropFrom(fresh.firstIndex());
-            fresh.entries().forEach(log::append);
-            output.write(fresh);
-            proveAtFloor();
-        }
-        long sharedIndex = append.previousIndex() + entries.size();
-        log.commit(Math.min(append.commitIndex(), sharedIndex));
-        acknowledge(leader, sharedIndex);
-    }
-
-    private int knownEntries(Message.Append append) {
-        List<Entry> entries = append.entries();
-        int known = 0;
-        while (known < entries.size()
-                && log.has(
-                        append.previousIndex() + known + 1, entries.get(known).term())) {
-            known++;
-        }
-        return known;
-    }
-
-    private void trimmed(MemberId leader, Message.Trimmed trimmed) {
-        follow(leader);
-        if (log.has(trimmed.index(), trimmed.indexTerm())) {
-            log.commit(trimmed.index());
-        }
-        if (trimmed.index() <= log.commitIndex()) {
-            acknowledge(leader, log.commitIndex());
-        } else {
-            effects.fetchCheckpoint(trimmed.index());
-        }
-    }
-
-    private void acknowledge(MemberId leader, long index) {
-        output.sendAfterSync(leader, new Message.Appended(term(), index, log.term(index)));
     }
 
     private void follow(MemberId leader) {

@@ -42,17 +42,11 @@ public final class RaftMember {
     public static final int MAX_ENTRY_BYTES = 16 << 20;
 
     private static final long MAX_UNSYNCED_BYTES = 128 << 20;
-    private static final int MAX_DEFERRED_APPENDS = 1024;
 
     /** So many heartbeats take longer than a new leader needs to find where the logs agree. */
     private static final int ESTRANGED_HEARTBEATS = 5;
 
     private static final int MAX_TERM_STEP = 1000;
-
-    /** The silence after which the first follower stands: on a quiet network, and on a noisy one. */
-    private static final int LEAST_SILENT_TICKS = 8;
-
-    private static final int MOST_SILENT_TICKS = 16;
 
     private final ShardId shard;
     private final RaftLog disk;
@@ -61,29 +55,18 @@ public final class RaftMember {
     private final Sender sender;
     private final Raft raft;
     private final Leadership leadership;
+    private final DeferredAppends deferred;
+    private final ReplicaFeed feed;
+    private final ElectionTiming timing = new ElectionTiming();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-
-    private final Function<List<LogPayload>, CompletableFuture<Done>> beforeDrop;
-
-    /** Appends that wait for {@link #beforeDrop}, or for the replica to apply its backlog, so that a slow majority slows the leader. */
-    private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
-
-    /** The end of the log that {@link #beforeDrop} has seen to, or is at. */
-    private @Nullable Drop drop;
 
     private int leaderNode;
     private int unmatchedHeartbeats;
     private boolean frozen;
 
     private volatile Status status;
-    private @Nullable StateMachine stateMachine;
     private Fitness fitness = new Fitness(false, false, false, false);
     private long maxBacklogBytes = Long.MAX_VALUE;
-    private long distanceMs;
-    private int silentTicks = MOST_SILENT_TICKS;
-    private IntUnaryOperator turns = IntUnaryOperator.identity();
-    private long fedIndex = -1;
-    private long releasedIndex;
     private long trimmedAwayIndex = -1;
     private long unappliableIndex = -1;
 
@@ -115,10 +98,6 @@ public final class RaftMember {
         }
     }
 
-    private record Deferred(MemberId from, long run, Message.Append append) {}
-
-    private record Drop(long firstIndex, Base last, CompletableFuture<Done> allowed) {}
-
     /** {@code beforeDrop} is given the commands that a leader's entries would replace, and says when they may go */
     public RaftMember(
             ShardId shard,
@@ -126,17 +105,18 @@ public final class RaftMember {
             Machine machine,
             RaftNetwork network,
             Function<List<LogPayload>, CompletableFuture<Done>> beforeDrop) {
-        this.beforeDrop = beforeDrop;
         this.shard = shard;
         this.disk = disk;
         this.machine = machine;
         this.network = network;
         sender = new Sender(machine.loop(), network, this::unreadable);
-        Tuning tuning = tuning(network.memberBytes());
+        Tuning tuning = ElectionTiming.tuning(network.memberBytes());
         raft = new Raft(disk.self(), disk.takeStored(), disk.isProven(), tuning, new Wiring());
         leadership = new Leadership(raft, machine.loop(), this::step);
         status = new Status(raft.term(), false, raft.log().voters());
-        releasedIndex = raft.log().lastIndex();
+        feed = new ReplicaFeed(raft.log());
+        deferred = new DeferredAppends(raft, machine.loop(), this::step, () -> backlogBytes() > maxBacklogBytes,
+                firstIndex -> beforeDrop.apply(commandsFrom(firstIndex)), this::fail);
         leaderHeardMs = machine.loop().elapsedMs();
         courtesyTicks = raft.log().voters().current().indexOf(raft.self()) > 0 ? tuning.quorumTicks() : 0;
         disk.start(this::synced, this::fail);
@@ -166,6 +146,10 @@ public final class RaftMember {
 
     public Leadership leadership() {
         return leadership;
+    }
+
+    public ElectionTiming timing() {
+        return timing;
     }
 
     /** Completes with the reason why the log must be closed and opened again. The member does nothing more. */
@@ -211,7 +195,7 @@ public final class RaftMember {
 
     /** The weight of the committed entries that the replica has yet to apply. */
     public long backlogBytes() {
-        return log().bytesBetween(stateMachine == null ? fedIndex : stateMachine.appliedIndex(), log().commitIndex());
+        return feed.backlogBytes();
     }
 
     /** The oldest checkpoint from which the replica could follow the log; -1 if it needs none. */
@@ -250,7 +234,7 @@ public final class RaftMember {
 
     /** See {@link Raft#abandon}. The replica must be detached. */
     public void abandon(Base next) {
-        fedIndex = next.index();
+        feed.skipTo(next.index());
         acknowledgedIndex = -1;
         trimmedAwayIndex = -1;
         step(() -> raft.abandon(next));
@@ -280,14 +264,13 @@ public final class RaftMember {
 
     /** Starts to feed a replica that stands at a checkpoint which {@link #restore} has been given. */
     public void attach(StateMachine replica) {
-        stateMachine = replica;
-        fedIndex = replica.appliedIndex();
+        feed.attach(replica);
         step(replica::wake);
     }
 
     /** A replica that may have proposed can't keep the lead: it must find all those entries decided when it starts again. */
     public void detach(boolean keepsLead) {
-        stateMachine = null;
+        feed.detach();
         if (raft.leader() != null && !keepsLead) {
             step(raft::stepDown);
         }
@@ -310,22 +293,6 @@ public final class RaftMember {
         }
     }
 
-    /** How much longer than usual it is to wait for votes, and for a follower's first answer. */
-    public void setDistance(long allowanceMs) {
-        distanceMs = allowanceMs;
-    }
-
-    /** See {@link Effects#turn}. */
-    public void setTurns(IntUnaryOperator byPlace) {
-        turns = byPlace;
-    }
-
-    /** How late a sound leader's heartbeat may be. It is given twice that. */
-    public void setNoise(long lateMs) {
-        silentTicks = Math.clamp(
-                RaftNetwork.HEARTBEAT_TICKS + 2 * lateMs / RaftNetwork.TICK_MS, LEAST_SILENT_TICKS, MOST_SILENT_TICKS);
-    }
-
     public void fail(Throwable cause) {
         if (!stopped) {
             stop();
@@ -338,24 +305,12 @@ public final class RaftMember {
         return disk.close();
     }
 
-    /** In ticks of 20 ms: followers stand 40 ms apart, and a leader gives up after 600 ms. */
-    private static Tuning tuning(long memoryBytes) {
-        return new Tuning(
-                MOST_SILENT_TICKS,
-                2,
-                LEAST_SILENT_TICKS - 1,
-                30,
-                10,
-                Math.min(1 << 20, memoryBytes),
-                Math.min(32 << 20, memoryBytes));
-    }
-
     static List<Integer> nodesOf(Voters voters) {
         return voters.all().stream().map(MemberId::node).distinct().sorted().toList();
     }
 
     void tick(boolean heartbeat) {
-        takeDeferred();
+        deferred.takeDue();
         if (frozen || (log().lastIndex() < 0 && !raft.isInDoubt() && courtesyTicks-- > 0)) {
             return;
         }
@@ -394,41 +349,13 @@ public final class RaftMember {
             leaderNode = fromNode;
             unmatchedHeartbeats = heartbeat.commitIndex() < 0 ? unmatchedHeartbeats + 1 : 0;
         }
-        if (!(message instanceof Message.Append append) || (deferred.isEmpty() && mayTake(append))) {
-            // A mark names the last run that wrote, and a member writes before it speaks after a doubt.
-            step(() -> raft.receive(from, letter.mark().run(), message));
-        } else if (deferred.size() < MAX_DEFERRED_APPENDS) {
-            deferred.add(new Deferred(from, letter.mark().run(), append));
+        // A mark names the last run that wrote, and a member writes before it speaks after a doubt.
+        long run = letter.mark().run();
+        if (message instanceof Message.Append append) {
+            deferred.takeOrDefer(from, run, append);
+        } else {
+            step(() -> raft.receive(from, run, message));
         }
-    }
-
-    private void takeDeferred() {
-        while (!deferred.isEmpty() && mayTake(deferred.getFirst().append())) {
-            Deferred next = deferred.removeFirst();
-            step(() -> raft.receive(next.from(), next.run(), next.append()));
-        }
-    }
-
-    private boolean mayTake(Message.Append append) {
-        if (backlogBytes() > maxBacklogBytes) {
-            return false;
-        }
-        long firstIndex = raft.firstReplacedBy(append);
-        if (firstIndex > log().lastIndex()) {
-            return true;
-        }
-        Base last = log().baseAt(log().lastIndex());
-        if (drop == null || drop.firstIndex() > firstIndex || !drop.last().equals(last)) {
-            drop = new Drop(firstIndex, last, beforeDrop.apply(commandsFrom(firstIndex)));
-            Futures.whenDone(machine.loop().adopt(drop.allowed()), (_, failure) -> {
-                if (failure == null) {
-                    takeDeferred();
-                } else {
-                    fail(new IOException("cannot keep the entries that a leader replaces", Refusal.unwrap(failure)));
-                }
-            });
-        }
-        return drop.allowed().state() == Future.State.SUCCESS;
     }
 
     /** Every call of the core goes through here, so that its results are passed on and its failure stops the member. */
@@ -439,21 +366,15 @@ public final class RaftMember {
         try {
             call.run();
             leadership.settle();
-            feed();
-            release();
+            tellReplica();
+            feed.release(leadership.sentToAllIndex(), network.memberBytes());
         } catch (Throwable e) {
             fail(e);
         }
     }
 
-    private void feed() {
-        boolean changed = false;
-        if (stateMachine != null) {
-            for (; fedIndex < log().commitIndex(); changed = true) {
-                fedIndex++;
-                stateMachine.committed(fedIndex, log().entry(fedIndex));
-            }
-        }
+    private void tellReplica() {
+        boolean changed = feed.giveCommitted();
         Leader leader = raft.leader();
         boolean leading = leader != null && leader.isReady();
         if (raft.term() != status.term()
@@ -462,25 +383,8 @@ public final class RaftMember {
             status = new Status(raft.term(), leading, log().voters());
             changed = true;
         }
-        if (changed && stateMachine != null) {
-            stateMachine.wake();
-        }
-    }
-
-    /** An entry stays in memory until the replica and the followers that answer have it, so a healthy group never reads its log. */
-    private void release() {
-        if (releasedIndex == log().lastIndex()) {
-            return;
-        }
-        long neededAfter =
-                Math.min(stateMachine == null ? fedIndex : stateMachine.appliedIndex(), leadership.sentToAllIndex());
-        releasedIndex = Math.max(releasedIndex, log().baseIndex());
-        while (releasedIndex < log().lastIndex()
-                && (releasedIndex < neededAfter
-                        || log().bytesBetween(releasedIndex, log().lastIndex()) > network.memberBytes())) {
-            if (log().entry(++releasedIndex) instanceof Entry.Command(long _, LogPayload payload)) {
-                payload.release();
-            }
+        if (changed) {
+            feed.tell(StateMachine::wake);
         }
     }
 
@@ -532,10 +436,10 @@ public final class RaftMember {
         public void write(Write write) {
             long bytes = 0;
             if (write instanceof Write.Entries entries) {
-                releasedIndex = Math.min(releasedIndex, entries.firstIndex() - 1);
+                feed.wroteFrom(entries.firstIndex());
                 bytes = log().bytesBetween(entries.firstIndex() - 1, log().lastIndex());
             } else if (write instanceof Write.Reset(Base base)) {
-                releasedIndex = base.index();
+                feed.wasReset(base.index());
             }
             unsynced.add(bytes);
             unsyncedBytes += bytes;
@@ -545,9 +449,7 @@ public final class RaftMember {
         @Override
         public void fetchCheckpoint(long index) {
             trimmedAwayIndex = index;
-            if (stateMachine != null) {
-                stateMachine.needsCheckpoint();
-            }
+            feed.tell(StateMachine::needsCheckpoint);
         }
 
         /**
@@ -563,17 +465,17 @@ public final class RaftMember {
 
         @Override
         public int turn(int byPlace) {
-            return turns.applyAsInt(byPlace) + (fitness.avoided() ? Tolerance.MAX_REPLICAS : 0);
+            return timing.turn(byPlace, fitness.avoided());
         }
 
         @Override
         public int hasteTicks() {
-            return MOST_SILENT_TICKS - silentTicks;
+            return timing.hasteTicks();
         }
 
         @Override
         public int distanceTicks() {
-            return (int) (distanceMs / RaftNetwork.TICK_MS);
+            return timing.distanceTicks();
         }
 
         @Override

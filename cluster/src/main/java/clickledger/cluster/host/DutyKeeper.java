@@ -320,7 +320,7 @@ final class DutyKeeper {
                             !reports.containsKey(node) || !reports.get(node).computes()))
                     .toList()
                     .indexOf(services.self());
-            member.setTurns(byPlace -> turn < 0 ? byPlace : turn);
+            member.timing().setTurns(byPlace -> turn < 0 ? byPlace : turn);
         });
     }
 

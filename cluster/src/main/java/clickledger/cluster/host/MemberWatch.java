@@ -102,8 +102,8 @@ final class MemberWatch {
     }
 
     void check(@Nullable ReplicaInstance instance) {
-        member.setDistance(services.peers().distanceMs());
-        member.setNoise(health.noiseMs());
+        member.timing().setDistance(services.peers().distanceMs());
+        member.timing().setNoise(health.noiseMs());
         if (instance != null && !instance.hasCaughtUp()) {
             checkCaughtUp(instance);
         }
