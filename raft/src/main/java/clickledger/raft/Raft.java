@@ -207,13 +207,13 @@ public final class Raft {
             case Message.Recheck _ -> recheck(from);
             case Message.Rechecked _ -> rechecked(from, run);
             case Message.Append append -> {
- follow(from);
- intake.append(from, append);
-}
+                follow(from);
+                intake.append(from, append);
+            }
             case Message.Trimmed trimmed -> {
- follow(from);
- intake.trimmed(from, trimmed);
-}
+                follow(from);
+                intake.trimmed(from, trimmed);
+            }
             case Message.Heartbeat heartbeat -> heartbeat(from, heartbeat);
             case Message.TakeOver _ -> {
                 if (doubt == null) {

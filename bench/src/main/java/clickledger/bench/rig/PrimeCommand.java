@@ -8,8 +8,10 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cli.local.Polling;
+import clickledger.cli.members.NodeChange;
 import clickledger.cli.node.NodeJvm;
 import clickledger.cli.node.WarmStart;
+import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -90,6 +92,11 @@ public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
     }
 
     private void rehearse(LocalCluster cluster, LocalNode recorded) throws IOException {
+        // Clicks wait for a hand-over, and a new node would run its code for the first time then.
+        try (ClickLedgerClient client =
+                ClusterOptions.of(cluster.directory()).client().open()) {
+            NodeChange.wantClickShards(client, 2 * NODES);
+        }
         LoadOptions load = new LoadOptions(SCALE, RAMP, READS_PER_SECOND);
         load.duration = duration;
         load.connections = CONNECTIONS;

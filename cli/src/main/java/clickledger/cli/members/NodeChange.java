@@ -7,8 +7,12 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** Asks for a change of the nodes. It names the version that it has seen, so that a try which arrives late undoes nothing. */
-final class NodeChange {
+public final class NodeChange {
     private NodeChange() {}
+
+    public static JsonNode wantClickShards(ClickLedgerClient client, int shards) {
+        return post(client, "/v1/shards", Map.of("click_shards", shards));
+    }
 
     static JsonNode post(ClickLedgerClient client, String path, Map<String, ?> change) {
         Map<String, Object> request = new HashMap<>(change);

@@ -173,7 +173,7 @@ public final class NodesCommand {
     void shards(
             @Parameters(paramLabel = "N", description = "One for each node is usual.") int shards, @Mixin Common common)
             throws IOException {
-        run(common, client -> NodeChange.post(client, "/v1/shards", Map.of("click_shards", shards)));
+        run(common, client -> NodeChange.wantClickShards(client, shards));
     }
 
     @Command(

@@ -22,7 +22,8 @@ final class FetchPace {
     }
 
     long bytesPerSecond(long sizeBytes, long nowMs) {
-        if (sizeBytes <= FileSource.CHUNK_BYTES) {
+        if (sizeBytes <= FileCopier.WINDOW_BYTES) {
+            // All of it is asked for at once, so a pace would only delay its storing.
             return Long.MAX_VALUE;
         }
         long sinceMs = Math.max(1, nowMs - lastStartMs);

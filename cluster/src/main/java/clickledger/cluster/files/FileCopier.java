@@ -35,6 +35,7 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     private static final long TIMEOUT_MS = 5000;
     private static final long ASK_AGAIN_MS = 100;
     private static final int CHUNKS_IN_FLIGHT = 6;
+    static final int WINDOW_BYTES = CHUNKS_IN_FLIGHT * FileSource.CHUNK_BYTES;
 
     /** A checkpoint, and the node that has its files. */
     public record Offer(int node, StoredCheckpoint checkpoint) {

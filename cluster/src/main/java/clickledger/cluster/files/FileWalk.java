@@ -46,6 +46,9 @@ final class FileWalk {
     /** A copy must get all the files that it can. Otherwise the walk leaves out old days once many files are lost. */
     boolean isCopying;
 
+    /** How many files it gets side by side. A small file costs mostly round trips and syncs. */
+    int filesAtOnce = 1;
+
     private boolean coldDiskHangs;
 
     FileWalk(FileSet files, FileStore store, FileCheck check) {
@@ -145,6 +148,7 @@ final class FileWalk {
                 })
                 .thenCompose(unsure -> Steps.drain(
                         unsure,
+                        filesAtOnce,
                         named -> readOrFetch(named, fetch)
                                 .thenApply(have -> have
                                         ? outcome.here().add(named.file())

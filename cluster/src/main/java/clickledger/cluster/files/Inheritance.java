@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Inheritance {
     private static final long SWEEP_MS = 10_000;
 
+    /** A segment's attempts, verdicts and locator, and a run of verdict histories. */
+    private static final int FILES_OF_A_ROLL = 4;
+
     private final RunScope run;
     private final Disk.Store store;
     private final FileCopier own;
@@ -107,6 +110,7 @@ public final class Inheritance {
         FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, pace);
         FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, pace));
         walk.isCopying = true;
+        walk.filesAtOnce = FILES_OF_A_ROLL;
         return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named.file(), urgent))
                 .thenApply(_ -> walk.lostFiles());
     }

@@ -19,6 +19,12 @@ public record RemoteReplica(Shards shards, ShardId shard, int node) {
                 .thenApply(StoredCheckpoint::checkpoint);
     }
 
+    /** The same, if there is none after that index. */
+    public CompletableFuture<Checkpoint> checkpointAfter(long index) {
+        return shards.callNode(node, new FileSource.ReadNewerCheckpoint(shard, index), TIMEOUT_MS)
+                .thenApply(StoredCheckpoint::checkpoint);
+    }
+
     /** Unchecked. Fails with {@code NOT_FOUND} if the node has no file of that name and size. */
     public CompletableFuture<byte[]> piece(String name, long sizeBytes, long offset) {
         return shards.callNode(

@@ -41,8 +41,13 @@ final class DeferredAppends {
     private @Nullable Drop drop;
 
     /** {@code beforeDrop} is given the first entry that would be replaced, and says when it may go. */
-    DeferredAppends(Raft raft, NodeLoop loop, Consumer<Runnable> steps, BooleanSupplier hasBacklog,
-            LongFunction<CompletableFuture<Done>> beforeDrop, Consumer<Throwable> onFailure) {
+    DeferredAppends(
+            Raft raft,
+            NodeLoop loop,
+            Consumer<Runnable> steps,
+            BooleanSupplier hasBacklog,
+            LongFunction<CompletableFuture<Done>> beforeDrop,
+            Consumer<Throwable> onFailure) {
         this.raft = raft;
         this.loop = loop;
         this.steps = steps;
@@ -87,7 +92,8 @@ final class DeferredAppends {
                 if (failure == null) {
                     takeDue();
                 } else {
-                    onFailure.accept(new IOException("cannot keep the entries that a leader replaces", Refusal.unwrap(failure)));
+                    onFailure.accept(
+                            new IOException("cannot keep the entries that a leader replaces", Refusal.unwrap(failure)));
                 }
             });
         }

@@ -1,11 +1,9 @@
 package clickledger.cluster.group;
 
-import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.core.replica.Done;
-import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -27,11 +25,8 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in its shard's Raft group: the core, joined to its log, the network and the replica. It lives as long
@@ -115,8 +110,13 @@ public final class RaftMember {
         leadership = new Leadership(raft, machine.loop(), this::step);
         status = new Status(raft.term(), false, raft.log().voters());
         feed = new ReplicaFeed(raft.log());
-        deferred = new DeferredAppends(raft, machine.loop(), this::step, () -> backlogBytes() > maxBacklogBytes,
-                firstIndex -> beforeDrop.apply(commandsFrom(firstIndex)), this::fail);
+        deferred = new DeferredAppends(
+                raft,
+                machine.loop(),
+                this::step,
+                () -> backlogBytes() > maxBacklogBytes,
+                firstIndex -> beforeDrop.apply(commandsFrom(firstIndex)),
+                this::fail);
         leaderHeardMs = machine.loop().elapsedMs();
         courtesyTicks = raft.log().voters().current().indexOf(raft.self()) > 0 ? tuning.quorumTicks() : 0;
         disk.start(this::synced, this::fail);

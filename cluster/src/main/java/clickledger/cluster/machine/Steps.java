@@ -2,7 +2,9 @@ package clickledger.cluster.machine;
 
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -22,6 +24,18 @@ public final class Steps {
     /** Takes items off the queue until it is empty. A step may add more. */
     public static <T> CompletableFuture<Done> drain(Deque<T> queue, Function<T, CompletableFuture<?>> step) {
         return repeat(() -> !queue.isEmpty(), () -> step.apply(queue.removeFirst()));
+    }
+
+    /** The same, with so many steps under way at once. After a failure it starts no more, and ends once the others have. */
+    public static <T> CompletableFuture<Done> drain(
+            Deque<T> queue, int atOnce, Function<T, CompletableFuture<?>> step) {
+        List<CompletableFuture<Done>> lanes = new ArrayList<>();
+        BooleanSupplier more =
+                () -> !queue.isEmpty() && lanes.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
+        while (lanes.size() < atOnce) {
+            lanes.add(repeat(more, () -> step.apply(queue.removeFirst())));
+        }
+        return Futures.each(lanes, lane -> lane).thenApply(_ -> Done.DONE);
     }
 
     /** Runs {@code last} once the work has ended either way, and then gives the work's outcome. */

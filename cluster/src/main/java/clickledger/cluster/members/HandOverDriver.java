@@ -18,7 +18,9 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import clickledger.core.sealing.GetNextSeal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,8 +32,6 @@ import org.slf4j.LoggerFactory;
 final class HandOverDriver {
     private static final Logger LOG = LoggerFactory.getLogger(HandOverDriver.class);
     private static final long TIMEOUT_MS = 5000;
-    private static final long POLL_MS = 8;
-    private static final long LONGEST_POLL_MS = 1000;
 
     /** A checkpoint that no other replica confirms is stored after 20 s and a replay. */
     private static final long CHECKPOINT_PATIENCE_MS = 30_000;
@@ -39,8 +39,10 @@ final class HandOverDriver {
     private static final long SEED_PATIENCE_MS = 3000;
 
     /** The pause after the fence takes about as long as the last round of warming did. */
-    private static final long SHORT_ROUND_MS = 400;
+    private static final long SHORT_ROUND_MS = 50;
 
+    private static final long LONG_ROUND_MS = 400;
+    private static final double SHRINKING = 0.7;
     private static final int MAX_ROUNDS = 6;
 
     private final ReplicaContext context;
@@ -48,6 +50,9 @@ final class HandOverDriver {
 
     /** Of warming, since the last fence. A failure doesn't reset it, or frequent ones would put the fence off for ever. */
     private int rounds;
+
+    /** For each parent, the index of a checkpoint that is known to lack the next seed. */
+    private final Map<ShardId, Long> beforeFence = new HashMap<>();
 
     HandOverDriver(ReplicaContext context, TermScope term) {
         this.context = context;
@@ -83,7 +88,7 @@ final class HandOverDriver {
                 plans.stream().map(Growth.Plan::parent).distinct().toList();
         return tooOld().thenCompose(tooOld -> Futures.each(
                 parents,
-                parent -> anyCheckpoint(parent, _ -> true).thenCompose(stored -> {
+                parent -> anyCheckpoint(parent).thenCompose(stored -> {
                     HandOver.Warm warm =
                             new HandOver.Warm(parent, Seed.forecast(context.spec(), stored.orElseThrow(), tooOld));
                     return Futures.each(
@@ -111,7 +116,7 @@ final class HandOverDriver {
         Function<Checkpoint, CompletableFuture<Done>> warm = stored ->
                 ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), stored, tooOld)));
         long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
-        return anyCheckpoint(plan.parent(), _ -> true)
+        return anyCheckpoint(plan.parent())
                 .thenCompose(stored -> stored.isPresent()
                         ? warm.apply(stored.get()).exceptionally(failure -> {
                             throw new Refusal(
@@ -120,19 +125,30 @@ final class HandOverDriver {
                                             + Refusal.of(failure).getMessage() + ")");
                         })
                         : ask(plan.child(), new HandOver.ReadBirths()).thenApply(_ -> Done.DONE))
-                .thenCompose(_ -> warmUntilShort(plan.parent(), warm))
+                .thenCompose(_ -> warmUntilShort(plan, warm, Long.MAX_VALUE))
                 .thenCompose(_ -> ask(
                         plan.parent(),
                         new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs, tooOld)));
     }
 
-    private CompletableFuture<Done> warmUntilShort(ShardId parent, Function<Checkpoint, CompletableFuture<Done>> warm) {
+    private CompletableFuture<Done> warmUntilShort(
+            Growth.Plan plan, Function<Checkpoint, CompletableFuture<Done>> warm, long lastTookMs) {
         long startMs = context.loop().elapsedMs();
-        return forcedCheckpoint(parent)
-                .thenCompose(warm)
-                .thenCompose(_ -> context.loop().elapsedMs() - startMs <= SHORT_ROUND_MS || ++rounds >= MAX_ROUNDS
-                        ? Steps.done()
-                        : warmUntilShort(parent, warm));
+        return forcedCheckpoint(plan.parent())
+                .thenCompose(stored -> {
+                    if (Seed.in(stored, plan.child()).isEmpty()) {
+                        beforeFence.put(plan.parent(), stored.index());
+                    }
+                    return warm.apply(stored);
+                })
+                .thenCompose(_ -> {
+                    long tookMs = context.loop().elapsedMs() - startMs;
+                    // A round takes the rows that came during the one before, so each is shorter until only its fixed
+                    // cost is left.
+                    boolean mayShrink =
+                            tookMs > SHORT_ROUND_MS && (tookMs > LONG_ROUND_MS || tookMs < SHRINKING * lastTookMs);
+                    return mayShrink && ++rounds < MAX_ROUNDS ? warmUntilShort(plan, warm, tookMs) : Steps.done();
+                });
     }
 
     private CompletableFuture<?> finish(Birth birth, ShardMap map) {
@@ -152,11 +168,12 @@ final class HandOverDriver {
     /** A checkpoint is stored only once other replicas have made the same. If the fence's never is, each later one has the seed too. */
     private CompletableFuture<Done> open(Birth birth) {
         long startMs = context.loop().elapsedMs();
+        long tooEarlyIndex = beforeFence.getOrDefault(birth.parent(), -1L);
         return await(
                         birth.parent(),
+                        tooEarlyIndex,
                         stored -> Seed.in(stored, birth.child()).isPresent(),
-                        POLL_MS,
-                        startMs + SEED_PATIENCE_MS)
+                        SEED_PATIENCE_MS)
                 .exceptionallyCompose(_ -> forcedCheckpoint(birth.parent()))
                 .thenCompose(stored -> ask(
                         birth.child(),
@@ -177,35 +194,26 @@ final class HandOverDriver {
 
     private CompletableFuture<Checkpoint> forcedCheckpoint(ShardId shard) {
         return ask(shard, new SaveCheckpoint())
-                .thenCompose(logged -> await(
-                        shard,
-                        stored -> stored.index() >= logged.index(),
-                        POLL_MS,
-                        context.loop().elapsedMs() + CHECKPOINT_PATIENCE_MS));
+                .thenCompose(logged -> await(shard, logged.index() - 1, _ -> true, CHECKPOINT_PATIENCE_MS));
     }
 
-    private CompletableFuture<Checkpoint> await(ShardId shard, Predicate<Checkpoint> wanted, long pauseMs, long endMs) {
-        CompletableFuture<Done> paused = new CompletableFuture<>();
-        term.schedule(pauseMs, () -> paused.complete(Done.DONE));
-        return paused.thenCompose(_ -> anyCheckpoint(shard, wanted)).thenCompose(stored -> {
-            if (stored.isPresent()) {
-                return CompletableFuture.completedFuture(stored.get());
-            }
-            if (context.loop().elapsedMs() >= endMs) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " stores no checkpoint");
-            }
-            return await(shard, wanted, Math.min(pauseMs + pauseMs / 8, LONGEST_POLL_MS), endMs);
-        });
+    private CompletableFuture<Checkpoint> await(
+            ShardId shard, long tooEarlyIndex, Predicate<Checkpoint> wanted, long patienceMs) {
+        CheckpointPoll.Replicas replicas = new CheckpointPoll.OfShard(context.shards(), shard);
+        return new CheckpointPoll(context.loop(), term, replicas, tooEarlyIndex, wanted)
+                .await(patienceMs)
+                .thenApply(found -> found.orElseThrow(
+                        () -> new Refusal(Refusal.Code.UNAVAILABLE, shard + " stores no checkpoint")));
     }
 
-    /** The first that a node gives, since clicks may be waiting. */
-    private CompletableFuture<Optional<Checkpoint>> anyCheckpoint(ShardId shard, Predicate<Checkpoint> wanted) {
+    /** The first that a node gives. */
+    private CompletableFuture<Optional<Checkpoint>> anyCheckpoint(ShardId shard) {
         CompletableFuture<Optional<Checkpoint>> first = new CompletableFuture<>();
         CompletableFuture<?> all = Futures.each(
                 context.shards().servingNodes(shard),
                 node -> new RemoteReplica(context.shards(), shard, node)
                         .checkpoint()
-                        .thenApply(stored -> wanted.test(stored) && first.complete(Optional.of(stored))));
+                        .thenApply(stored -> first.complete(Optional.of(stored))));
         context.loop().whenDone(all, (_, _) -> first.complete(Optional.empty()));
         return first;
     }

@@ -19,6 +19,9 @@ class FetchPaceTest {
     @Test
     void aSmallFileNeitherWaitsNorHurriesTheNext() {
         assertThat(pace.bytesPerSecond(50_000, 0)).isEqualTo(Long.MAX_VALUE);
+        assertThat(pace.bytesPerSecond(2_000_000, 0))
+                .as("the segment for which a hand-over waits")
+                .isEqualTo(Long.MAX_VALUE);
         assertThat(pace.bytesPerSecond(SEGMENT_BYTES, 1)).isEqualTo(FetchPace.SLOWEST_BYTES_PER_SECOND);
     }
 

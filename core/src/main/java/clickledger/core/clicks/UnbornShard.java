@@ -40,6 +40,7 @@ final class UnbornShard implements Replica {
     private volatile List<Birth> births = List.of();
     private volatile @Nullable Replica born;
     private boolean leading;
+    private boolean hasRehearsed;
 
     UnbornShard(ReplicaContext context, ClickShard.Builder parts) {
         this.context = context;
@@ -148,7 +149,9 @@ final class UnbornShard implements Replica {
                                             + lost.getFirst().name());
                         }
                         return context.loop().search(() -> warmIds(inherit.seed()));
-                    });
+                    })
+                    .thenCompose(done ->
+                            inherit.urgent() || hasRehearsed ? CompletableFuture.completedFuture(done) : rehearse());
         }
         return copied != null
                         && copied.urgent() == inherit.urgent()
@@ -164,6 +167,11 @@ final class UnbornShard implements Replica {
         copied = null;
         copy = context.disinherit();
         return copy;
+    }
+
+    private CompletableFuture<Done> rehearse() {
+        hasRehearsed = true;
+        return context.loop().search(() -> Rehearsal.run(context, parts)).thenApply(_ -> Done.DONE);
     }
 
     private Done warmIds(Seed seed) {

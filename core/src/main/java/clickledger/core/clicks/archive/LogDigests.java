@@ -37,7 +37,7 @@ public final class LogDigests {
     private long verdicts;
 
     /** @param doubted the segments for which it doesn't take the leader's word, since an earlier try to list them failed */
-    LogDigests(long openSegment, Set<Long> doubted) {
+    public LogDigests(long openSegment, Set<Long> doubted) {
         this.openSegment = openSegment;
         this.doubted = doubted;
     }
