@@ -51,6 +51,7 @@ final class RuleRunner {
     private final Loop loop;
     private final TermScope term;
     private final RuleTable table;
+    private final RuleRunners fellows;
     private final long id;
     private final BurstRoom.Seat seat;
     private ClickLogs logs;
@@ -73,17 +74,18 @@ final class RuleRunner {
     private ByShard<Long> voidsEnd = ByShard.none();
     private long loggedAtMs;
 
-    private RuleRunner(ReplicaContext context, RuleTable table, long id, BurstRoom room, FairQueue turns) {
+    private RuleRunner(ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
         seat = room.new Seat();
         this.loop = context.loop();
         this.table = table;
+        this.fellows = fellows;
         this.id = id;
         term = new TermScope(loop);
         logs = new ClickLogs(context, turns, "rule " + id, term::requireOpen);
     }
 
-    static RuleRunner start(ReplicaContext context, RuleTable table, long id, BurstRoom room, FairQueue turns) {
-        RuleRunner runner = new RuleRunner(context, table, id, room, turns);
+    static RuleRunner start(ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
+        RuleRunner runner = new RuleRunner(context, table, fellows, id, room, turns);
         runner.term.execute(runner::run);
         return runner;
     }
@@ -91,7 +93,7 @@ final class RuleRunner {
     void stop() {
         term.end();
         seat.leave();
-        table.endReview(id);
+        fellows.endReview(id);
     }
 
     Rule describe(Rule logged) {
@@ -124,7 +126,7 @@ final class RuleRunner {
                 seat.leave();
             }
             if (review == null && !term.hasEnded()) {
-                table.endReview(id);
+                fellows.endReview(id);
             }
             term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
         });
@@ -138,7 +140,7 @@ final class RuleRunner {
         withdrawnTo = ByShard.none();
         voidsEnd = ByShard.none();
         seat.leave();
-        table.endReview(id);
+        fellows.endReview(id);
     }
 
     /** What it has read may have changed or expired. After any other refusal it goes on where it stood. */
@@ -163,7 +165,7 @@ final class RuleRunner {
         Review.Asked asked = stored.dueReview();
         if (asked != null
                 && Review.canBegin(stored, asked, logs.context().spec().calendar())
-                && table.tryBeginReview(id)) {
+                && fellows.tryBeginReview(id)) {
             return beginReview(stored, asked);
         }
         return stored.rule().isVoiding() ? findMore(stored) : completedFuture(WATCH_INTERVAL_MS);
@@ -230,10 +232,10 @@ final class RuleRunner {
                         seat,
                         stored.rule().terms(),
                         stored.work().pass(),
-                        fromMs -> table.maxAgeMs(stored.rule().terms(), fromMs))
+                        fromMs -> table.backfills().maxAgeMs(stored.rule().terms(), fromMs))
                 : sweep;
         sweep = running;
-        return running.step(table.rowsAStep())
+        return running.step(fellows.rowsAStep())
                 .thenCompose(clicks -> running.isLost() ? startOver(stored) : record(stored, running.pass(), clicks))
                 .exceptionallyCompose(failure -> {
                     Refusal refusal = Refusal.of(failure);
@@ -263,7 +265,7 @@ final class RuleRunner {
         long throughMs = checked ? pass.endMs() : pass.fromMs();
         boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
                         >= stored.rule().terms().counted().toEventMs()
-                && !table.mayMeetBackfill(stored.rule().terms(), pass.endMs());
+                && !table.backfills().mayMeet(stored.rule().terms(), pass.endMs());
         Outcome outcome = new Outcome(
                 throughMs == 0 ? before.state() : checked && over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),
@@ -360,7 +362,7 @@ final class RuleRunner {
         }
         int limit = Math.min(
                 VERDICTS_A_STEP,
-                Math.ceilDiv(table.rowsAStep(), voidsEnd.values().size()));
+                Math.ceilDiv(fellows.rowsAStep(), voidsEnd.values().size()));
         return logs.each(shard -> withdraw(stored.rule(), shard, limit))
                 .thenCompose(_ -> table.propose(
                         new Stepped(id, stored.rule().outcome(), work.next(work.pass(), withdrawnTo, ByShard.none()))))

@@ -22,7 +22,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,7 +32,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The control shard's fraud rules. On the leader, a {@link RuleRunner} works on each that is unfinished. */
+/** The control shard's fraud rules, and the entries that change them. On the leader, {@link RuleRunners} work on those that are unfinished. */
 public final class RuleTable implements Concern {
     sealed interface Entry {}
 
@@ -109,58 +109,44 @@ public final class RuleTable implements Concern {
             @Since(2) @Nullable List<AnsweredKeys.Answer> answers,
             @Since(3) @Nullable Backfilling backfilling) {}
 
-    private static final int MAX_RULES = 100_000;
 
-    /** Far longer than a request takes from its announcement to its click shards' logs. */
-    private static final long BACKFILL_LEASE_MS = 600_000;
 
-    /** Each reads every new click, and each with a limit keeps counts in the leader's memory. */
-    private static final int MAX_VOIDING = 32;
 
-    private static final int MAX_VOIDING_WITH_LIMIT = 4;
 
-    /** One mend can ask any number of finished rules for a review, and each holds rows and counts. */
-    private static final int MAX_REVIEWING = 2;
 
-    /** For all rules' steps together. Their voids are in the leader's memory, the log and each checkpoint. */
-    private static final int ROWS_AT_ONCE = 20_000;
 
     private final ControlContext control;
     private final ClusterClock clock;
-    private final BurstRoom room;
-    private final FairQueue turns;
+    private final ExpectedBackfills backfills;
+    private final RuleAdmission admission;
+    private final RuleRunners runners;
     private final Previews previews;
     private final List<Stored> rules = new ArrayList<>();
     private final AnsweredKeys answered = new AnsweredKeys();
-    private final SortedMap<Long, RuleRunner> runners = new TreeMap<>();
-    private final Set<Long> reviewing = new HashSet<>();
-    private boolean leading;
 
-    /** Covers all backfills that may be under way. */
-    private @Nullable Backfilling backfilling;
 
     public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock, long heapBytes) {
         this.control = control;
         this.clock = clock;
-        room = new BurstRoom(heapBytes);
-        turns = ClickLogs.turnsFor(control.replica(), heapBytes);
-        previews = new Previews(control.replica(), room, turns);
-        if (saved != null) {
-            Saved state = Wire.decode(saved, Saved.class);
-            rules.addAll(state.rules());
-            backfilling = state.backfilling();
-            if (state.answers() != null) {
-                state.answers().forEach(answered::note);
-            }
+        Saved state = saved == null ? new Saved(List.of(), null, null) : Wire.decode(saved, Saved.class);
+        rules.addAll(state.rules());
+        if (state.answers() != null) {
+            state.answers().forEach(answered::note);
         }
+        backfills = new ExpectedBackfills(state.backfilling());
+        admission = new RuleAdmission(this, answered);
+        BurstRoom room = new BurstRoom(heapBytes);
+        FairQueue turns = ClickLogs.turnsFor(control.replica(), heapBytes);
+        previews = new Previews(control.replica(), room, turns);
+        runners = new RuleRunners(control.replica(), this, room, turns);
     }
 
     @Override
     public Object apply(Object entry) {
         try {
             return switch ((Entry) entry) {
-                case Created created -> create(created);
-                case Requested requested -> answer(requested.created());
+                case Created created -> admission.create(created);
+                case Requested requested -> admission.answer(requested.created());
                 case Retracted retracted -> retract(retracted);
                 case Mended mended -> askForReviews(mended.period());
                 case Adopted adopted -> adopt(stored(adopted.id()));
@@ -174,7 +160,7 @@ public final class RuleTable implements Concern {
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(rules, answered.saved(), backfilling));
+        return Wire.encode(new Saved(rules, answered.saved(), backfills.saved()));
     }
 
     @Override
@@ -187,9 +173,9 @@ public final class RuleTable implements Concern {
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
             case RuleRequests.ExpectBackfill(ClickFilter clicks) ->
-                control.read(() -> announcement(clicks, clock.nowMsOrRefuse())).thenCompose(control::propose);
+                control.read(() -> ExpectedBackfills.announcement(clicks, clock.nowMsOrRefuse())).thenCompose(control::propose);
             case ReviewRules(int period) -> control.propose(new Mended(period));
-            case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
+            case RuleRequests.GetRule(long id) -> control.read(() -> runners.shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
             case RuleRequests.Preview(RuleTerms terms, boolean bySource) ->
                 control.read(clock::nowMsOrRefuse).thenCompose(nowMs -> {
@@ -208,11 +194,16 @@ public final class RuleTable implements Concern {
     }
 
     @Override
-    public void leadershipChanged(boolean nowLeading) {
-        leading = nowLeading;
-        runners.values().forEach(RuleRunner::stop);
-        runners.clear();
-        rules.forEach(this::runIfUnfinished);
+    public void leadershipChanged(boolean leading) {
+        runners.leadershipChanged(leading);
+    }
+
+    List<Stored> rules() {
+        return Collections.unmodifiableList(rules);
+    }
+
+    ExpectedBackfills backfills() {
+        return backfills;
     }
 
     Stored stored(long id) {
@@ -222,22 +213,8 @@ public final class RuleTable implements Concern {
         return rules.get((int) id - 1);
     }
 
-    /** How many clicks or voids one rule may take in its next step. */
-    int rowsAStep() {
-        long busy = runners.keySet().stream()
-                .map(this::stored)
-                .filter(Stored::isBusy)
-                .count();
-        return (int) Math.ceilDiv(ROWS_AT_ONCE, Math.max(2, busy));
-    }
 
-    boolean tryBeginReview(long id) {
-        return reviewing.size() < MAX_REVIEWING && reviewing.add(id);
-    }
 
-    void endReview(long id) {
-        reviewing.remove(id);
-    }
 
     CompletableFuture<Rule> propose(Entry entry) {
         return control.propose(entry).thenApply(result -> {
@@ -274,80 +251,18 @@ public final class RuleTable implements Concern {
         return retracted;
     }
 
-    private Rule answer(Created entry) {
-        Rule known = ruleOfKey(entry.key());
-        if (known != null) {
-            return known;
-        }
-        Rule same = first(stored -> repeats(entry, stored.rule()));
-        if (same != null) {
-            answered.note(new AnsweredKeys.Answer(entry.key(), same.id()));
-            return same;
-        }
-        try {
-            entry.terms().requireWithinReach(entry.act().atMs());
-            requireRoom(entry.terms());
-        } catch (Refusal refusal) {
-            answered.note(new AnsweredKeys.Answer(entry.key(), null));
-            throw refusal;
-        }
-        if (answered.find(entry.key()) != null) {
-            // The console knows the last words.
-            throw new Refusal(
-                    Refusal.Code.CONFLICT,
-                    "this request was refused before; to make the rule now, give a new Idempotency-Key");
-        }
-        return add(entry);
-    }
 
-    private Rule create(Created entry) {
-        Rule known = first(stored -> stored.key().equals(entry.key()) || repeats(entry, stored.rule()));
-        if (known != null) {
-            return known;
-        }
-        requireRoom(entry.terms());
-        return add(entry);
-    }
 
-    private @Nullable Rule ruleOfKey(String key) {
-        AnsweredKeys.Answer answer = answered.find(key);
-        Long id = answer == null ? null : answer.ruleId();
-        return id != null ? stored(id).rule() : first(stored -> stored.key().equals(key));
-    }
 
-    private @Nullable Rule first(Predicate<Stored> test) {
-        return rules.stream().filter(test).findFirst().map(Stored::rule).orElse(null);
-    }
 
-    private void requireRoom(RuleTerms terms) {
-        List<Rule> voiding = rules.stream()
-                .map(Stored::rule)
-                .filter(rule -> rule.isVoiding() && !watchesAgain(rule))
-                .toList();
-        long withLimit = voiding.stream()
-                .filter(rule -> rule.terms().maxClicksPerMinute() != null)
-                .count();
-        if (rules.size() == MAX_RULES
-                || voiding.size() >= MAX_VOIDING
-                || (terms.maxClicksPerMinute() != null && withLimit >= MAX_VOIDING_WITH_LIMIT)) {
-            throw new Refusal(
-                    Refusal.Code.CONFLICT,
-                    "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING
-                            + " may be applying or watching, " + MAX_VOIDING_WITH_LIMIT
-                            + " of them with max_clicks_per_minute");
-        }
-    }
 
-    private Rule add(Created entry) {
+    Rule add(Created entry) {
         Rule rule = Rule.created(rules.size() + 1L, entry.terms(), entry.act(), entry.salt());
         rules.add(Stored.created(entry.key(), rule, control.replica().spec().initialMap()));
-        runIfUnfinished(rules.getLast());
+        runners.runIfUnfinished(rules.getLast());
         return rule;
     }
 
-    private static boolean repeats(Created entry, Rule rule) {
-        return rule.isRepeatedBy(entry.terms(), entry.act().by());
-    }
 
     private Rule retract(Retracted entry) {
         Stored stored = stored(entry.id());
@@ -366,10 +281,7 @@ public final class RuleTable implements Concern {
     private Rule adopt(Stored stored) {
         Rule rule = stored.rule();
         // It may be withdrawing voids, and must start that again.
-        RuleRunner runner = runners.remove(rule.id());
-        if (runner != null) {
-            runner.stop();
-        }
+        runners.stop(rule.id());
         ByShard<Long> starts = Pass.starts(control.replica().spec().initialMap());
         return replace(
                 rule.retracted() == null ? rule : rule.with(rule.outcome().in(State.RETRACTING, null)),
@@ -383,48 +295,17 @@ public final class RuleTable implements Concern {
         }
         Outcome outcome = entry.outcome();
         if (outcome.state() == State.DONE
-                && mayMeetBackfill(stored.rule().terms(), entry.work().pass().endMs())) {
+                && backfills.mayMeet(stored.rule().terms(), entry.work().pass().endMs())) {
             outcome = outcome.in(State.WATCHING, null);
         }
         return replace(stored.rule().with(outcome), entry.work());
     }
 
-    /** Whether a backfilled click that bears on the terms may be stamped at or after this time. */
-    boolean mayMeetBackfill(RuleTerms terms, long stampMs) {
-        return backfilling != null
-                && stampMs <= backfilling.untilMs()
-                && terms.counted().overlaps(backfilling.clicks());
-    }
 
-    /** How much older than its stamp such a click may be, from this stamp on. */
-    long maxAgeMs(RuleTerms terms, long stampMs) {
-        return mayMeetBackfill(terms, stampMs) ? ClickRules.MAX_BACKFILL_AGE_MS : ClickRules.MAX_AGE_MS;
-    }
 
-    private static Backfilling announcement(ClickFilter clicks, long nowMs) {
-        return new Backfilling(
-                clicks.within(nowMs - ClickRules.MAX_BACKFILL_AGE_MS - BACKFILL_LEASE_MS, nowMs + BACKFILL_LEASE_MS),
-                nowMs + BACKFILL_LEASE_MS);
-    }
 
     private RuleRequests.Expected expect(Backfilling next) {
-        // A rule that lags may have yet to pass an earlier backfill, whose times are then kept.
-        boolean lags = rules.stream()
-                .anyMatch(stored -> stored.rule().isVoiding()
-                        && mayMeetBackfill(
-                                stored.rule().terms(), stored.work().pass().fromMs()));
-        Backfilling last =
-                backfilling != null && (lags || next.untilMs() - backfilling.untilMs() < BillingCalendar.DAY_MS)
-                        ? backfilling
-                        : next;
-        backfilling = new Backfilling(
-                new ClickFilter(
-                        null,
-                        null,
-                        null,
-                        Math.min(last.clicks().fromEventMs(), next.clicks().fromEventMs()),
-                        Math.max(last.clicks().toEventMs(), next.clicks().toEventMs())),
-                Math.max(last.untilMs(), next.untilMs()));
+        backfills.add(next, rules);
         rules.stream()
                 .filter(stored -> stored.isWokenBy(next))
                 .toList()
@@ -432,28 +313,7 @@ public final class RuleTable implements Concern {
         return new RuleRequests.Expected(next.untilMs());
     }
 
-    /** Whether it would be done but for a backfill. It takes no new rule's place. */
-    private boolean watchesAgain(Rule rule) {
-        Long throughMs = rule.outcome().checkedThroughMs();
-        return backfilling != null
-                && rule.outcome().state() == State.WATCHING
-                && throughMs != null
-                && throughMs - ClickRules.MAX_AGE_MS >= rule.terms().counted().toEventMs();
-    }
 
-    /** A backfill may reach any number of rules that were done, so they take turns. */
-    private boolean waitsForItsTurn(Rule rule) {
-        if (!watchesAgain(rule)) {
-            return false;
-        }
-        List<Rule> running = runners.keySet().stream()
-                .map(id -> stored(id).rule())
-                .filter(this::watchesAgain)
-                .toList();
-        return running.size() >= MAX_VOIDING
-                || (rule.terms().maxClicksPerMinute() != null
-                        && running.stream().anyMatch(other -> other.terms().maxClicksPerMinute() != null));
-    }
 
     private Rule replace(Rule rule, Work work) {
         Stored before = stored(rule.id());
@@ -463,12 +323,12 @@ public final class RuleTable implements Concern {
 
     private void replace(Stored stored) {
         rules.set((int) stored.rule().id() - 1, stored);
-        runIfUnfinished(stored);
+        runners.runIfUnfinished(stored);
     }
 
     private Done askForReviews(int period) {
         BillingCalendar calendar = control.replica().spec().calendar();
-        boolean backfilled = backfilling != null && backfilling.untilMs() >= calendar.cutMs(period - 1);
+        boolean backfilled = backfills.mayStampFrom(calendar.cutMs(period - 1));
         // One late click can decide a whole minute's burst.
         long fromMs = ClickRules.windowStartMs(
                 calendar.cutMs(period - 1) - (backfilled ? ClickRules.MAX_BACKFILL_AGE_MS : ClickRules.MAX_AGE_MS));
@@ -483,31 +343,13 @@ public final class RuleTable implements Concern {
         return Done.DONE;
     }
 
-    private void runIfUnfinished(Stored stored) {
-        Rule rule = stored.rule();
-        boolean unfinished =
-                rule.isVoiding() || rule.outcome().state() == State.RETRACTING || stored.dueReview() != null;
-        if (!unfinished && runners.containsKey(rule.id())) {
-            runners.remove(rule.id()).stop();
-            if (backfilling != null) {
-                rules.stream().filter(other -> watchesAgain(other.rule())).forEach(this::runIfUnfinished);
-            }
-        } else if (unfinished && leading && !waitsForItsTurn(rule)) {
-            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id, room, turns));
-        }
-    }
 
     private RuleRequests.Rules list(RuleRequests.ListRules request) {
         List<Stored> older = rules.subList(0, Math.clamp(request.belowId() - 1, 0, rules.size()));
         return new RuleRequests.Rules(older.reversed().stream()
                 .limit(request.limit())
-                .map(this::shown)
+                .map(runners::shown)
                 .toList());
     }
 
-    /** A runner knows more than it has logged: how far it has found nothing, and what holds it up. */
-    private Rule shown(Stored stored) {
-        RuleRunner runner = runners.get(stored.rule().id());
-        return runner == null ? stored.rule() : runner.describe(stored.rule());
-    }
 }
