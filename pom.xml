@@ -33,6 +33,8 @@
     <!-- A module's test classes are spread over one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>
     <test.jvm>-Xmx3g</test.jvm>
+    <!-- Tests run much code briefly, so deep inlining costs more than it gains: journal/decisions/cheaper-simulation.md. -->
+    <test.compiler>-XX:FreqInlineSize=50 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=6</test.compiler>
     <!-- A module's tests are of the unit suite unless it says otherwise. Each suite's profile skips the other two. -->
     <skipTests>${skip.unit}</skipTests>
     <skip.unit>false</skip.unit>
@@ -133,7 +135,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${test.jvm} ${test.compiler} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>

@@ -31,7 +31,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>-Djdk.net.hosts.file=src/test/resources/hosts</argLine>
+          <argLine>${test.compiler} -Djdk.net.hosts.file=src/test/resources/hosts</argLine>
         </configuration>
       </plugin>
     </plugins>
