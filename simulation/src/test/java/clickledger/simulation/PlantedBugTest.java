@@ -37,12 +37,18 @@ class PlantedBugTest {
         assertThat(seeds).allMatch(OptionalLong::isPresent);
     }
 
-    /** A rare bug takes hundreds of seeds, so a few are tried ahead. They are judged in order. */
+    /** Most bugs fall to the first seeds. A rare one takes hundreds, so then a few are tried ahead. They are judged in order. */
     private static OptionalLong firstSeedThatCatches(PlantedBug bug) {
-        return LongStream.range(0, SEEDS)
-                .boxed()
+        OptionalLong early = firstSeedThatCatches(bug, LongStream.range(0, SEEDS_AT_ONCE), 1);
+        return early.isPresent()
+                ? early
+                : firstSeedThatCatches(bug, LongStream.range(SEEDS_AT_ONCE, SEEDS), SEEDS_AT_ONCE);
+    }
+
+    private static OptionalLong firstSeedThatCatches(PlantedBug bug, LongStream seeds, int atOnce) {
+        return seeds.boxed()
                 .gather(Gatherers.mapConcurrent(
-                        SEEDS_AT_ONCE, seed -> catches(seed, bug) ? OptionalLong.of(seed) : OptionalLong.empty()))
+                        atOnce, seed -> catches(seed, bug) ? OptionalLong.of(seed) : OptionalLong.empty()))
                 .filter(OptionalLong::isPresent)
                 .findFirst()
                 .orElse(OptionalLong.empty());

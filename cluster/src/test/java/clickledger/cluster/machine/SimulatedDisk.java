@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -189,7 +190,9 @@ public final class SimulatedDisk implements Disk {
     }
 
     public List<String> paths(String pattern) {
-        return files.keySet().stream().filter(path -> path.matches(pattern)).toList();
+        return files.keySet().stream()
+                .filter(Pattern.compile(pattern).asMatchPredicate())
+                .toList();
     }
 
     /** For checkers: no fault touches it, and it draws no random number. Null if there is no such file. */

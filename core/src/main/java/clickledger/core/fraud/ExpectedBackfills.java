@@ -34,8 +34,7 @@ final class ExpectedBackfills {
         // A rule that lags may have yet to pass an earlier backfill, whose times are then kept.
         boolean lags = rules.stream()
                 .anyMatch(stored -> stored.rule().isVoiding()
-                        && mayMeet(
-                                stored.rule().terms(), stored.work().pass().fromMs()));
+                        && mayMeet(stored.rule().terms(), stored.work().pass().fromMs()));
         Backfilling last =
                 backfilling != null && (lags || next.untilMs() - backfilling.untilMs() < BillingCalendar.DAY_MS)
                         ? backfilling
@@ -81,5 +80,4 @@ final class ExpectedBackfills {
                 && throughMs != null
                 && throughMs - ClickRules.MAX_AGE_MS >= rule.terms().counted().toEventMs();
     }
-
 }

@@ -4,7 +4,6 @@ import clickledger.core.fraud.RuleTable.Created;
 import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.replica.Refusal;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,9 @@ final class RuleAdmission {
     private @Nullable Rule ruleOfKey(String key) {
         AnsweredKeys.Answer answer = answered.find(key);
         Long id = answer == null ? null : answer.ruleId();
-        return id != null ? table.stored(id).rule() : first(stored -> stored.key().equals(key));
+        return id != null
+                ? table.stored(id).rule()
+                : first(stored -> stored.key().equals(key));
     }
 
     private @Nullable Rule first(Predicate<Stored> test) {
@@ -93,5 +94,4 @@ final class RuleAdmission {
     private static boolean repeats(Created entry, Rule rule) {
         return rule.isRepeatedBy(entry.terms(), entry.act().by());
     }
-
 }

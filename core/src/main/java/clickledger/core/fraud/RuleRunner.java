@@ -74,7 +74,8 @@ final class RuleRunner {
     private ByShard<Long> voidsEnd = ByShard.none();
     private long loggedAtMs;
 
-    private RuleRunner(ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
+    private RuleRunner(
+            ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
         seat = room.new Seat();
         this.loop = context.loop();
         this.table = table;
@@ -84,7 +85,8 @@ final class RuleRunner {
         logs = new ClickLogs(context, turns, "rule " + id, term::requireOpen);
     }
 
-    static RuleRunner start(ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
+    static RuleRunner start(
+            ReplicaContext context, RuleTable table, RuleRunners fellows, long id, BurstRoom room, FairQueue turns) {
         RuleRunner runner = new RuleRunner(context, table, fellows, id, room, turns);
         runner.term.execute(runner::run);
         return runner;

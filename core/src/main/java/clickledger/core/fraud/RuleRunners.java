@@ -49,7 +49,9 @@ final class RuleRunners {
         if (!unfinished && runners.containsKey(rule.id())) {
             runners.remove(rule.id()).stop();
             if (!backfills.isEmpty()) {
-                table.rules().stream().filter(other -> backfills.watchesAgain(other.rule())).forEach(this::runIfUnfinished);
+                table.rules().stream()
+                        .filter(other -> backfills.watchesAgain(other.rule()))
+                        .forEach(this::runIfUnfinished);
             }
         } else if (unfinished && leading && !waitsForItsTurn(rule)) {
             runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(context, table, this, id, room, turns));
@@ -99,5 +101,4 @@ final class RuleRunners {
                 || (rule.terms().maxClicksPerMinute() != null
                         && running.stream().anyMatch(other -> other.terms().maxClicksPerMinute() != null));
     }
-
 }

@@ -24,12 +24,8 @@ import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard's fraud rules, and the entries that change them. On the leader, {@link RuleRunners} work on those that are unfinished. */
@@ -109,12 +105,6 @@ public final class RuleTable implements Concern {
             @Since(2) @Nullable List<AnsweredKeys.Answer> answers,
             @Since(3) @Nullable Backfilling backfilling) {}
 
-
-
-
-
-
-
     private final ControlContext control;
     private final ClusterClock clock;
     private final ExpectedBackfills backfills;
@@ -123,7 +113,6 @@ public final class RuleTable implements Concern {
     private final Previews previews;
     private final List<Stored> rules = new ArrayList<>();
     private final AnsweredKeys answered = new AnsweredKeys();
-
 
     public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock, long heapBytes) {
         this.control = control;
@@ -173,7 +162,8 @@ public final class RuleTable implements Concern {
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
             case RuleRequests.ExpectBackfill(ClickFilter clicks) ->
-                control.read(() -> ExpectedBackfills.announcement(clicks, clock.nowMsOrRefuse())).thenCompose(control::propose);
+                control.read(() -> ExpectedBackfills.announcement(clicks, clock.nowMsOrRefuse()))
+                        .thenCompose(control::propose);
             case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> runners.shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
@@ -213,9 +203,6 @@ public final class RuleTable implements Concern {
         return rules.get((int) id - 1);
     }
 
-
-
-
     CompletableFuture<Rule> propose(Entry entry) {
         return control.propose(entry).thenApply(result -> {
             if (result instanceof Refusal refusal) {
@@ -251,18 +238,12 @@ public final class RuleTable implements Concern {
         return retracted;
     }
 
-
-
-
-
-
     Rule add(Created entry) {
         Rule rule = Rule.created(rules.size() + 1L, entry.terms(), entry.act(), entry.salt());
         rules.add(Stored.created(entry.key(), rule, control.replica().spec().initialMap()));
         runners.runIfUnfinished(rules.getLast());
         return rule;
     }
-
 
     private Rule retract(Retracted entry) {
         Stored stored = stored(entry.id());
@@ -301,9 +282,6 @@ public final class RuleTable implements Concern {
         return replace(stored.rule().with(outcome), entry.work());
     }
 
-
-
-
     private RuleRequests.Expected expect(Backfilling next) {
         backfills.add(next, rules);
         rules.stream()
@@ -312,8 +290,6 @@ public final class RuleTable implements Concern {
                 .forEach(stored -> replace(stored.expecting(next)));
         return new RuleRequests.Expected(next.untilMs());
     }
-
-
 
     private Rule replace(Rule rule, Work work) {
         Stored before = stored(rule.id());
@@ -343,7 +319,6 @@ public final class RuleTable implements Concern {
         return Done.DONE;
     }
 
-
     private RuleRequests.Rules list(RuleRequests.ListRules request) {
         List<Stored> older = rules.subList(0, Math.clamp(request.belowId() - 1, 0, rules.size()));
         return new RuleRequests.Rules(older.reversed().stream()
@@ -351,5 +326,4 @@ public final class RuleTable implements Concern {
                 .map(runners::shown)
                 .toList());
     }
-
 }

@@ -47,10 +47,30 @@ final class Cbor {
                     .addDeserializer(byte[].class, new BytesReader()))
             .build();
 
+    private static final ClassValue<ObjectReader> READERS = new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+            return MAPPER.readerFor(type).withAttribute(Payloads.class, new Payloads(List.of()));
+        }
+    };
+
+    /** Each class's id and the version that brought it, since an annotation is slow to ask. */
+    private static final ClassValue<Header> FORMATS = new ClassValue<>() {
+        @Override
+        protected Header computeValue(Class<?> type) {
+            Format format = type.getAnnotation(Format.class);
+            if (format == null) {
+                throw new IllegalArgumentException(type.getName() + " has no @Format");
+            }
+            return new Header(format.value(), format.since());
+        }
+    };
+
     private Cbor() {}
 
     static ObjectReader reader(Class<?> type, List<byte[]> payloads) {
-        return MAPPER.readerFor(type).withAttribute(Payloads.class, new Payloads(payloads));
+        ObjectReader reader = READERS.get(type);
+        return payloads.isEmpty() ? reader : reader.withAttribute(Payloads.class, new Payloads(payloads));
     }
 
     private record Payloads(List<byte[]> list) {}
@@ -69,12 +89,9 @@ final class Cbor {
         }
 
         String idOf(Object value) {
-            Format format = value.getClass().getAnnotation(Format.class);
-            if (format == null) {
-                throw new IllegalArgumentException(value.getClass().getName() + " has no @Format");
-            }
-            needs(format.since());
-            return format.value();
+            Header format = FORMATS.get(value.getClass());
+            needs(format.version());
+            return format.id();
         }
 
         int version() {

@@ -44,12 +44,14 @@ public final class Futures {
 
     static <T> void whenDone(
             CompletableFuture<T> work, BiConsumer<? super T, ? super Throwable> callback, Consumer<Throwable> onBug) {
-        var _ = work.whenComplete((value, failure) -> {
+        // whenComplete would wrap each failure for its result, which costs a stack trace.
+        var _ = work.handle((value, failure) -> {
             try {
                 callback.accept(value, failure);
             } catch (RuntimeException | Error bug) {
                 onBug.accept(bug);
             }
+            return null;
         });
     }
 

@@ -80,10 +80,10 @@ final class Caller implements Shards {
                         shard,
                         request,
                         Math.max(1, deadlineMs - scheduler.nowMs()));
-        var _ = attempt.whenComplete((value, failure) -> {
+        var _ = attempt.handle((value, failure) -> {
             if (failure == null) {
                 answer.complete(value);
-                return;
+                return null;
             }
             Refusal refusal = Refusal.of(failure);
             Refusal.Code code = refusal.code() == Refusal.Code.NOT_LEADER ? Refusal.Code.UNAVAILABLE : refusal.code();
@@ -91,11 +91,12 @@ final class Caller implements Shards {
             boolean passing = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.UNKNOWN;
             if (passing && scheduler.nowMs() + PAUSE_MS < deadlineMs) {
                 scheduler.after(PAUSE_MS, () -> tryLeader(shard, request, deadlineMs, unsure, answer));
-                return;
+                return null;
             }
             boolean claimsNotStored = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.OVERLOADED;
             Refusal last = new Refusal(unsure && claimsNotStored ? Refusal.Code.UNKNOWN : code, refusal.getMessage());
             scheduler.after(0, () -> answer.completeExceptionally(last));
+            return null;
         });
     }
 }

@@ -97,7 +97,7 @@ public final class Network {
     }
 
     boolean isSilent(int from, int to) {
-        return withoutData.contains(new Link(from, to));
+        return !withoutData.isEmpty() && withoutData.contains(new Link(from, to));
     }
 
     /** For how long it has carried every message promptly. */
@@ -142,7 +142,7 @@ public final class Network {
             Function<Request<?>, CompletableFuture<?>> server) {
         CompletableFuture<R> answer = new CompletableFuture<>();
         Runnable serve =
-                () -> server.apply(from == to ? request : copy(request)).whenComplete((value, failure) -> {
+                () -> server.apply(from == to ? request : copy(request)).handle((value, failure) -> {
                     @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
                     R typed = (R) (failure != null || from == to ? value : copy(value));
                     send(
@@ -155,6 +155,7 @@ public final class Network {
                                     answer.completeExceptionally(Refusal.of(failure));
                                 }
                             }));
+                    return null;
                 });
         sendRequest(from, to, request, serve);
         scheduler.after(Math.min(timeoutMs, SILENCE_MS), () -> {
@@ -170,10 +171,10 @@ public final class Network {
 
     /** A client's repeats are its own retries, so that "certainly not stored" can be checked. */
     private void sendRequest(int from, int to, Request<?> request, Runnable arrival) {
-        if (request.lane() == Request.Lane.DATA && withoutData.contains(new Link(from, to))) {
+        if (isSilent(from, to) && request.lane() == Request.Lane.DATA) {
             return;
         }
-        if (request.lane() == Request.Lane.BULK && from != to && withoutBulk.contains(from)) {
+        if (from != to && withoutBulk.contains(from) && request.lane() == Request.Lane.BULK) {
             return;
         }
         send(from, to, arrival);

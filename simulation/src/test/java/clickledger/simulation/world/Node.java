@@ -521,13 +521,14 @@ public final class Node {
         callee.run(() -> {
             var _ = CompletableFuture.completedFuture(callee)
                     .thenCompose(handler::apply)
-                    .whenComplete((value, failure) -> {
+                    .handle((value, failure) -> {
                         if (failure == null && callee.isAlive()) {
                             answer.complete(value);
                         } else if (callee.isAlive()) {
                             callee.expect(failure);
                             answer.completeExceptionally(failure);
                         }
+                        return null;
                     });
         });
         return answer;

@@ -1,7 +1,6 @@
 package clickledger.simulation.world;
 
 import java.util.EnumSet;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -9,20 +8,12 @@ import java.util.function.Supplier;
 
 /** The simulation's one thread, its time and its only source of chance. */
 public final class Scheduler {
-    private record Event(long atMs, long order, Runnable task) implements Comparable<Event> {
-        @Override
-        public int compareTo(Event other) {
-            return atMs == other.atMs ? Long.compare(order, other.order) : Long.compare(atMs, other.atMs);
-        }
-    }
-
     private static final int MAX_EVENTS_PER_MS = 200_000;
     private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Agenda agenda = new Agenda();
     private final SplittableRandom random;
     private Set<Invariant> demanded = EnumSet.allOf(Invariant.class);
-    private long nowMs;
     private long scheduled;
     private int eventsThisMs;
     private Violation violation;
@@ -40,16 +31,17 @@ public final class Scheduler {
     }
 
     public long nowMs() {
-        return nowMs;
+        return agenda.nowMs();
     }
 
     /** Equal for two runs that took the same course. */
     public long fingerprint() {
-        return scheduled * 31 + nowMs;
+        return scheduled * 31 + nowMs();
     }
 
     public void after(long delayMs, Runnable task) {
-        events.add(new Event(nowMs + Math.max(0, delayMs), scheduled++, task));
+        scheduled++;
+        agenda.add(Math.max(0, delayMs), task);
     }
 
     public void runFor(long durationMs) {
@@ -58,18 +50,17 @@ public final class Scheduler {
 
     /** Returns whether the condition came true in time. */
     public boolean runUntil(BooleanSupplier condition, long timeoutMs) {
-        long deadlineMs = nowMs + timeoutMs;
+        long deadlineMs = nowMs() + timeoutMs;
         while (violation == null && !condition.getAsBoolean()) {
-            if (events.isEmpty() || events.peek().atMs() > deadlineMs) {
-                nowMs = deadlineMs;
+            long beforeMs = nowMs();
+            Runnable task = agenda.next(deadlineMs);
+            if (task == null) {
                 return false;
             }
-            Event event = events.remove();
-            eventsThisMs = event.atMs() == nowMs ? eventsThisMs + 1 : 0;
-            nowMs = event.atMs();
+            eventsThisMs = nowMs() == beforeMs ? eventsThisMs + 1 : 0;
             check(eventsThisMs < MAX_EVENTS_PER_MS, Invariant.LIVE_AFTER_HEALING, () -> "a loop spins");
             try {
-                event.task().run();
+                task.run();
             } catch (Node.Crash _) {
                 // The node has stopped its replicas already.
             }
@@ -83,7 +74,7 @@ public final class Scheduler {
     /** Also remembers the violation, because a future's callback would swallow it. */
     public Violation fail(Invariant invariant, String detail, Throwable cause) {
         if (violation == null) {
-            violation = new Violation(invariant, detail + " (at " + nowMs + " ms)", cause);
+            violation = new Violation(invariant, detail + " (at " + nowMs() + " ms)", cause);
         }
         return violation;
     }
@@ -101,7 +92,7 @@ public final class Scheduler {
 
     public void trace(Supplier<String> line) {
         if (TRACE) {
-            System.out.printf("%7d %s%n", nowMs, line.get());
+            System.out.printf("%7d %s%n", nowMs(), line.get());
         }
     }
 }
