@@ -7,7 +7,7 @@ carried rows had dropped it, so even SQL over an export gave null for a credit o
 
 ## Options
 
-Only the last of each table was built. The others were ruled out by reasoning.
+The last of each table is in use. All but one of the others were ruled out by reasoning.
 
 | where the table lives | against it |
 |---|---|
@@ -21,7 +21,8 @@ Only the last of each table was built. The others were ruled out by reasoning.
 | The first sources seen, or those below a hash | Loses a large publisher among many one-off sources |
 | Each shard's largest, simply added | A source that one shard dropped is too low, and nothing shows it |
 | Shards agree on a list, and sum again | A second round in the seal, for every day |
-| **Each shard's largest; the sum names a source only if every shard with a rest does** | A source near the border may join the rest. Ids spread by hash, so a large source is large everywhere |
+| Each shard's largest; the sum names a source only if every shard with a rest does | Built first. A dear source with few clicks has none in some shard, and so vanished into the rest |
+| **The same, but such a source is listed as `partial`** | Its figures may lack what was too small to name. A table can't tell that a source is absent, unless it stores a filter of all the others |
 
 The unit is a source with all its days. Bounding rows would keep a publisher's large row of today and fold its small credit for last week, which is the row that the analyst wants.
 

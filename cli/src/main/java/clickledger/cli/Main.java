@@ -13,6 +13,7 @@ import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
+import clickledger.cli.billing.PeriodsCommand;
 import clickledger.cli.billing.SourcesCommand;
 import clickledger.cli.billing.SpendCommand;
 import clickledger.cli.credits.CreditsCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             TokenCommand.class,
             CountsCommand.class,
+            PeriodsCommand.class,
             InvoiceCommand.class,
             SourcesCommand.class,
             ExplainCommand.class,

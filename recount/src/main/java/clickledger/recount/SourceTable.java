@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file of what a period bills by source and service day, in that order. A source that it names is there whole. */
@@ -21,24 +20,33 @@ public record SourceTable(Path path, long rows) {
             long voidedClicks,
             BigInteger voidedMicros) {}
 
+    /** Takes the rows of a sum of tables. */
+    public interface Merged {
+        /** A source is partial if more of it may be in the rest, since a table that has a rest doesn't name it. */
+        void add(Row row, boolean isPartial);
+    }
+
     /** Gives the sum of at least one shard's tables. */
-    public static void merge(List<Path> tables, Database database, int maxRows, Consumer<Row> into) {
+    public static void merge(List<Path> tables, Database database, int maxRows, Merged into) {
         database.query(
                 folding(database, "(SELECT *, file_index AS part FROM " + Database.parquet(tables) + ")", maxRows),
-                row -> into.accept(new Row(
-                        row.getString(1),
-                        row.getObject(2, LocalDate.class),
-                        row.getLong(3),
-                        row.getBigDecimal(4).toBigIntegerExact(),
-                        row.getLong(5),
-                        row.getBigDecimal(6).toBigIntegerExact())));
+                row -> into.add(
+                        new Row(
+                                row.getString(1),
+                                row.getObject(2, LocalDate.class),
+                                row.getLong(3),
+                                row.getBigDecimal(4).toBigIntegerExact(),
+                                row.getLong(5),
+                                row.getBigDecimal(6).toBigIntegerExact()),
+                        row.getBoolean(7)));
     }
 
     /** From partial sums that all name the same sources. */
     static SourceTable write(Path path, List<Path> sums, Database database, int maxRows) {
         String rows = folding(database, "(SELECT *, 0 AS part FROM " + Database.parquet(sums) + ")", maxRows);
         database.set("file", Database.literal(path));
-        database.execute("COPY (" + rows + ") TO ${file} (FORMAT parquet, COMPRESSION zstd)");
+        database.execute("COPY (SELECT * EXCLUDE (is_partial) FROM (" + rows
+                + ") ORDER BY 1 NULLS LAST, 2) TO ${file} (FORMAT parquet, COMPRESSION zstd)");
         return new SourceTable(path, database.number("SELECT count(*) FROM " + Database.parquet(List.of(path))));
     }
 

@@ -195,9 +195,16 @@ class RecountPropertyTest {
         }
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
             List<SourceTable.Row> merged = new ArrayList<>();
-            SourceTable.merge(tables, database, maxRows, merged::add);
+            Set<String> partial = new HashSet<>();
+            SourceTable.merge(tables, database, maxRows, (row, isPartial) -> {
+                merged.add(row);
+                if (isPartial) {
+                    partial.add(row.source());
+                }
+            });
 
-            SourceRows.assertSumUp(merged, new Model(log, NEW_YORK, borders.graceMs()).changesBySource(period));
+            SourceRows.assertSumUp(
+                    merged, partial, new Model(log, NEW_YORK, borders.graceMs()).changesBySource(period));
             assertThat(merged).hasSizeLessThanOrEqualTo(maxRows + 1);
             assertThat(merged.getLast().source() == null).as("it has a rest").isEqualTo(seed % 4 != 0);
         }

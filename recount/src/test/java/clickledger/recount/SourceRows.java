@@ -14,9 +14,20 @@ import java.util.stream.Collectors;
 final class SourceRows {
     private SourceRows() {}
 
-    /** Each source that the table names has all its changes, and the rest has all others. */
-    static void assertSumUp(List<SourceTable.Row> table, List<SourceTable.Row> changes) {
-        Set<String> named = table.stream().map(SourceTable.Row::source).collect(Collectors.toSet());
+    /** Each source that the table names has all its changes, unless it is partial. The rest and those have all others. */
+    static void assertSumUp(List<SourceTable.Row> table, Set<String> partial, List<SourceTable.Row> changes) {
+        Set<String> whole = table.stream()
+                .map(SourceTable.Row::source)
+                .filter(source -> !partial.contains(source))
+                .collect(Collectors.toSet());
+        assertThat(table)
+                .map(row -> Arrays.asList(row.source(), row.servicePeriod()))
+                .doesNotHaveDuplicates();
+        assertThat(table).noneMatch(row -> row.source() != null && row.equals(zero(row)));
+        assertThat(sums(whole, table)).isEqualTo(sums(whole, changes));
+    }
+
+    private static Map<List<Object>, SourceTable.Row> sums(Set<String> named, List<SourceTable.Row> changes) {
         Map<List<Object>, SourceTable.Row> expected = new HashMap<>();
         for (SourceTable.Row change : changes) {
             SourceTable.Row none =
@@ -26,7 +37,7 @@ final class SourceRows {
                     (_, sum) -> plus(sum == null ? none : sum, change));
         }
         expected.values().removeIf(sum -> sum.source() != null && sum.equals(zero(sum)));
-        assertThat(table).containsExactlyInAnyOrderElementsOf(expected.values());
+        return expected;
     }
 
     private static SourceTable.Row zero(SourceTable.Row row) {

@@ -4,7 +4,7 @@ import { go } from "../lib/address.js";
 import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
-import { formatDay, formatMinute, wallClock } from "../lib/time.js";
+import { formatDay, formatMinute, formatMonth, wallClock } from "../lib/time.js";
 import { badge, muted } from "../ui/parts.js";
 import { FONT_FAMILY, colour, drawRevised, drawUnknown } from "./marks.js";
 
@@ -167,7 +167,7 @@ export class Chart {
  * @param {Api.Step} step
  */
 export function slotName(slot, step) {
-  return step === "day" ? formatDay(slot.startMs) : formatMinute(slot.startMs);
+  return { minute: formatMinute, hour: formatMinute, day: formatDay, month: formatMonth }[step](slot.startMs);
 }
 
 /** @param {Slot} slot */

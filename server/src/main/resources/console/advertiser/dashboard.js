@@ -5,6 +5,7 @@ import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money, percent, sum } from "../lib/numbers.js";
 import { may, session } from "../lib/session.js";
 import { MINUTE_MS, formatDay, formatDuration, formatMinute, formatSecond, iso } from "../lib/time.js";
+import { afterSealCard } from "../finance/after-seal.js";
 import { action } from "../ui/forms.js";
 import { windowAddress } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
@@ -12,14 +13,14 @@ import { badge, card, heading, link, muted, note, notice, sideBySide, tiles } fr
 import { table, totalsColumns } from "../ui/table.js";
 import { Chart, slotBadges, slotName } from "./chart.js";
 import { controls } from "./controls.js";
-import { presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
+import { dayOf, presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
 import { loadRevisions, revisionsCard } from "./revised.js";
 
 /** @import { Range, Slot } from "./range.js" */
 /** @import { Revisions } from "./revised.js" */
 /** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null, revisions: Revisions | null}} Figures */
 
-const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000 };
+const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000, month: 30_000 };
 /** Between refreshes the page asks only for the status, to learn soon that it can have none. */
 const STATUS_MS = 2_000;
 const FEW_ROWS = 10;
@@ -36,7 +37,8 @@ export function dashboardPage(visit) {
   const details = h("div", { class: "stack" });
   const chart = new Chart(step, (slot) => closerAddress(visit, slot, step), visit.signal);
   const chartCard = card(`By ${step}`, chart.element);
-  const body = h("div", { class: "stack" }, summary, chartCard, details);
+  const afterSeal = h("div", { hidden: true });
+  const body = h("div", { class: "stack" }, summary, afterSeal, chartCard, details);
 
   /** @type {Figures | undefined} */
   let shown;
@@ -54,6 +56,11 @@ export function dashboardPage(visit) {
       if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
       latest = await loadFigures(visit, Date.parse(now), shown);
       dueMs = performance.now() + REFRESH_MS[step] - STATUS_MS / 2;
+    }
+    const day = dayOf(latest.range);
+    if (afterSeal.hidden && day && day >= session().billing.first_period && day < (status?.next_seal?.period ?? "")) {
+      afterSeal.hidden = false;
+      fill(afterSeal, afterSealCard(visit.signal, advertiser, day, ad));
     }
     return latest;
   }
@@ -81,6 +88,11 @@ export function dashboardPage(visit) {
       actions: [
         showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
         !ad && action("Ads as CSV", () => downloadCsv(visit, shown, "ads", path`/v1/advertisers/${advertiser}/ads`)),
+        !ad &&
+          step !== "minute" &&
+          action(`Ads by ${step} as CSV`, () =>
+            downloadCsv(visit, shown, `ads-by-${step}`, path`/v1/advertisers/${advertiser}/ads`, { step }),
+          ),
         action("Counts as CSV", () => downloadCsv(visit, shown, `counts-by-${step}`, countsPath(visit), { step })),
       ],
     }),
@@ -145,22 +157,23 @@ async function downloadCsv({ values: [advertiser], query }, shown, what, jsonPat
 
 /** @param {string} csv of counts or ads, which quotes no figure */
 function totalsOfCsv(csv) {
-  const rows = csv
+  const [names, ...rows] = csv
     .trim()
     .split("\r\n")
-    .slice(1)
     .map((line) => line.split(","));
   return sum(
-    rows.map(([, , voided, clicks, cost]) => ({
-      clicks: Number(clicks),
-      voided: Number(voided),
-      cost_micros: BigInt(cost),
-    })),
+    rows
+      .map((row) => row.slice(names.indexOf("voided")))
+      .map(([voided, clicks, cost]) => ({
+        clicks: Number(clicks),
+        voided: Number(voided),
+        cost_micros: BigInt(cost),
+      })),
   );
 }
 
 /**
- * A day opens into its hours, an hour into its minutes, and a minute into its ads or, for one ad, its revisions.
+ * A month opens into its days, a day into its hours, an hour into its minutes, and a minute into its ads or, for one ad, its revisions.
  * @param {Visit} visit
  * @param {Slot} slot
  * @param {Api.Step} step
@@ -172,7 +185,7 @@ function closerAddress(visit, slot, step) {
     from: iso(slot.startMs),
     to: iso(slot.endMs),
     range: null,
-    step: step === "day" ? "hour" : "minute",
+    step: { month: "day", day: "hour", hour: "minute", minute: "minute" }[step],
   });
 }
 

@@ -1,6 +1,6 @@
 // @ts-check
 // Which stretch of time a dashboard shows, and in what steps. All of it lives in the address, so a view can be shared.
-import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, startOf } from "../lib/time.js";
+import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, formatDay, startOf } from "../lib/time.js";
 
 /** @typedef {{fromMs: number, toMs: number, step: Api.Step}} Range */
 /** @typedef {{startMs: number, endMs: number, totals: Api.Totals | null, revised: boolean, complete: boolean, isPart: boolean}} Slot `totals` is null while nothing is known, and `isPart` tells that an end of the range cuts the step */
@@ -18,6 +18,7 @@ const STEPS = [
   ["minute", MINUTE_MS],
   ["hour", HOUR_MS],
   ["day", DAY_MS],
+  ["month", 28 * DAY_MS],
 ];
 /** Clicks are still on time for this long after their minute. */
 const ON_TIME_MS = MINUTE_MS;
@@ -48,8 +49,10 @@ function spanMs(query) {
  */
 export function stepsOf(query) {
   const span = spanMs(query);
-  const offered = STEPS.filter(([, ms]) => span / ms <= MAX_SLOTS).map(([step]) => step);
-  if (offered.length === 0) throw new Error(`A range may have ${MAX_SLOTS} days at most.`);
+  if (span / DAY_MS > MAX_SLOTS) throw new Error(`A range may have ${MAX_SLOTS} days at most.`);
+  const offered = STEPS.filter(([step, ms]) => (step === "month" ? span >= ms - HOUR_MS : span / ms <= MAX_SLOTS)).map(
+    ([step]) => step,
+  );
   const [comfortable] = STEPS.find(([, ms]) => span / ms <= COMFORTABLE_SLOTS) ?? STEPS[2];
   return { offered, chosen: offered.find((step) => step === query.step) ?? comfortable };
 }
@@ -68,6 +71,14 @@ export function rangeOf(query, nowMs) {
     : [Date.parse(query.from ?? ""), Date.parse(query.to ?? "")];
   const unit = presetOf(query) ? step : "minute";
   return { fromMs: startOf(fromMs, unit), toMs: endOf(startOf(toMs - 1, unit), unit), step };
+}
+
+/**
+ * The billing day that the range is, if it is exactly one.
+ * @param {Range} range
+ */
+export function dayOf({ fromMs, toMs }) {
+  return fromMs === startOf(fromMs, "day") && toMs === endOf(fromMs, "day") ? formatDay(fromMs) : undefined;
 }
 
 /**

@@ -5,11 +5,12 @@ import { fill, h } from "../lib/dom.js";
 import { reasonBadge } from "../explain/words.js";
 import { amountDue, count, inCurrency, money, signedCount } from "../lib/numbers.js";
 import { formatMinute, iso, startOfDay } from "../lib/time.js";
-import { advertiserLink, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
+import { advertiserLink, dayAddress, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
 import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
 import { getPage, growingTable, numberColumn, pagedTable } from "../ui/table.js";
+import { afterSealCard } from "./after-seal.js";
 import { creditsTable } from "./credits.js";
 
 const REFRESH_MS = 5_000;
@@ -77,7 +78,7 @@ export function invoicePage(visit) {
     hasFullPages: true,
   };
 
-  const actions = h("div");
+  const actions = h("div", { class: "actions" });
   const printing = action("Download for printing", async () => {
     await download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`);
   });
@@ -93,7 +94,17 @@ export function invoicePage(visit) {
     if (typeof invoice === "string") {
       return [card("No invoice", empty(invoice)), invoice === WHY_NONE[404] && earlierDays(visit)];
     }
-    fill(actions, printing);
+    const month = period.slice(0, 7);
+    fill(
+      actions,
+      h("a", { class: "button", href: dayAddress(advertiser, period) }, "Dashboard of this day"),
+      h(
+        "a",
+        { class: "button", href: href(path`/advertisers/${advertiser}/statements/${month}`) },
+        "Statement of this month",
+      ),
+      printing,
+    );
     return [
       tiles(
         ["Invoice number", String(invoice.number), `Series ${invoice.series}. Sealed, and final`],
@@ -119,6 +130,7 @@ export function invoicePage(visit) {
         note("Rounding is carried from invoice to invoice, so it never piles up."),
       ),
       earlierDays(visit),
+      afterSealCard(signal, advertiser, period),
     ];
   }
 

@@ -15,19 +15,28 @@ import { conflictsCard, unmatchedCard } from "./findings.js";
 import { invoiceColumns } from "./invoice.js";
 import { blockers, stateBadge } from "./periods.js";
 import { reconciliation } from "./reconciliation.js";
+import { runningTotal } from "./running.js";
 
 const REFRESH_MS = 2_000;
 
 /** @param {Visit} visit */
 export function periodPage({ values: [name], signal }) {
+  const sealed = new AbortController();
+  /** @type {HTMLElement | undefined} */
+  let running;
+
   /** @param {Api.Period} period */
   function render(period) {
     const { recount } = period;
-    if (!recount)
+    if (!recount) {
+      running ??= runningTotal(AbortSignal.any([signal, sealed.signal]), name);
       return [
         stateCard(period),
         may("finance") && link(href("/credits", { period: name }), "Its credits and charges so far"),
+        running,
       ];
+    }
+    sealed.abort();
     return [
       tiles(
         ["Billed clicks", count(recount.clicks)],
@@ -98,18 +107,23 @@ function invoicesCard(period, signal) {
   const find = form("Find invoice", idField("Advertiser id", "advertiser", { required: true }), ({ advertiser }) =>
     go(invoiceAddress(advertiser, period)),
   );
-  const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson", "credits.csv"].map((file) =>
-    action(file, async () => {
-      await download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`);
-    }),
+  const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson", "credits.csv", "journal.csv"].map(
+    (file) =>
+      action(file, async () => {
+        await download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`);
+      }),
   );
+  const month = period.slice(0, 7);
+  const statements = action(`Statements of ${month}`, async () => {
+    await download(path`/v1/months/${month}/statements.csv`, {}, `${month}-statements.csv`);
+  });
   return card(
     "Invoices",
     h(
       "div",
       { class: "toolbar" },
       find,
-      h("div", { class: "actions exports", role: "group", "aria-label": "Export" }, exports),
+      h("div", { class: "actions exports", role: "group", "aria-label": "Export" }, exports, statements),
     ),
     pagedTable(signal, {
       path: path`/v1/periods/${period}/invoices`,

@@ -1,5 +1,5 @@
 // @ts-check
-import { changed } from "../lib/address.js";
+import { changed, href, path } from "../lib/address.js";
 import { getAll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
@@ -56,15 +56,16 @@ export function blockers({ state, waiting_for: reasons, cut }) {
 
 /** @returns {Column<Api.Period>[]} */
 function columns() {
-  const unsealed = () => muted("not sealed");
   return [
     { title: "Period", cell: (row) => periodLink(row.period) },
     { title: "State", cell: (row) => stateBadge(row.state) },
     { title: "Cut", cell: (row) => formatMinute(row.cut) },
     { title: "Waiting for", kind: "text", cell: (row) => row.state !== "sealed" && blockers(row) },
     { title: "Findings", cell: ({ recount }) => recount && findings(recount) },
-    numberColumn("Billed clicks", ({ recount }) => (recount ? count(recount.clicks) : unsealed())),
-    numberColumn(inCurrency("Billed"), ({ recount }) => (recount ? money(recount.cost_micros) : unsealed())),
+    numberColumn("Billed clicks", ({ recount }) => (recount ? count(recount.clicks) : muted("not sealed"))),
+    numberColumn(inCurrency("Billed"), ({ recount, period }) =>
+      recount ? money(recount.cost_micros) : link(href(path`/periods/${period}`), "Running total"),
+    ),
   ];
 }
 

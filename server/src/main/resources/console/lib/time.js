@@ -51,12 +51,13 @@ export function fromWallClock(reading) {
 }
 
 /**
- * The start of the minute, hour or day that holds a time. Where the clocks change by part of an hour, the short hour begins at the change.
+ * The start of the minute, hour, day or month that holds a time. Where the clocks change by part of an hour, the short hour begins at the change.
  * @param {number} ms
  * @param {Api.Step} step
  */
 export function startOf(ms, step) {
   if (step === "day") return startOfDay(formatDay(ms));
+  if (step === "month") return startOfDay(`${formatMonth(ms)}-01`);
   const stepMs = step === "hour" ? HOUR_MS : MINUTE_MS;
   let startMs = ms - ((ms + offsetMs(ms)) % stepMs);
   while (startMs < ms && (offsetMs(startMs) - offsetMs(ms)) % stepMs !== 0) startMs += MINUTE_MS;
@@ -69,15 +70,21 @@ export function startOfDay(day) {
 }
 
 /**
- * The end of the minute, hour or day that starts at a time. Clock changes make some longer or shorter.
+ * The end of the step that starts at a time. Clock changes make some longer or shorter.
  * @param {number} startMs
  * @param {Api.Step} step
  */
 export function endOf(startMs, step) {
   if (step === "minute") return startMs + MINUTE_MS;
   if (step === "day") return startOf(startMs + 1.5 * DAY_MS, step);
+  if (step === "month") return startOf(startMs + 45 * DAY_MS, step);
   const halfWayMs = startOf(startMs + HOUR_MS / 2, step);
   return halfWayMs > startMs ? halfWayMs : startOf(startMs + HOUR_MS, step);
+}
+
+/** @param {number | string} time */
+export function formatMonth(time) {
+  return wallClock(time).slice(0, 7);
 }
 
 /** @param {number | string} time */

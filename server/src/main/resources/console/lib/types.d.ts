@@ -2,7 +2,7 @@
 declare namespace Api {
   type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "credits" | "operator";
   type PeriodState = "open" | "closing" | "sealed";
-  type Step = "minute" | "hour" | "day";
+  type Step = "minute" | "hour" | "day" | "month";
   type Reason = "on_time" | "late" | "fraud" | "reinstated" | "recount";
 
   interface Paged {
@@ -126,6 +126,37 @@ declare namespace Api {
     recount?: Reconciliation;
     seal_hash?: string;
     previous_seal_hash?: string;
+  }
+  interface RunningTotal extends Totals {
+    watermark: string;
+    credits_micros: bigint;
+    day_before: Totals;
+    rises: AdvertiserChange[];
+    falls: AdvertiserChange[];
+  }
+  interface AdvertiserChange extends Totals {
+    advertiser_id: string;
+    day_before: Totals;
+    change_micros: bigint;
+  }
+  interface BilledLater {
+    billing_period: string;
+    sealed: boolean;
+    invoice: { number: number } | null;
+  }
+  interface AfterSeal {
+    watermark: string;
+    invoice: { number: number } | null;
+    invoiced: Totals;
+    now: Totals;
+    changes: (BilledLater & { reason: Reason; clicks_delta: number; cost_delta_micros: bigint })[];
+    credits: (BilledLater & { kind: string; credit_count: number; credits_micros: bigint })[];
+  }
+  interface Statement extends Totals {
+    final: boolean;
+    credits_micros: bigint;
+    amount_due: bigint;
+    invoices: Invoice[];
   }
 
   interface Invoice extends Totals {

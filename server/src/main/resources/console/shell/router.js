@@ -9,6 +9,7 @@ import { creditsPage } from "../finance/credits.js";
 import { invoicePage, invoicesPage } from "../finance/invoice.js";
 import { periodPage } from "../finance/period.js";
 import { periodsPage } from "../finance/periods.js";
+import { statementPage } from "../finance/statement.js";
 import { newRulePage } from "../fraud/new-rule.js";
 import { rulePage, rulesPage } from "../fraud/rules.js";
 import { fill } from "../lib/dom.js";
@@ -26,6 +27,7 @@ const PAGES = [
   ["/advertisers", findAdvertiserPage, "finance", "fraud"],
   ["/advertisers/*", dashboardPage, "advertiser", "finance", "fraud"],
   ["/advertisers/*/invoices", invoicesPage, "advertiser", "finance"],
+  ["/advertisers/*/statements/*", statementPage, "advertiser", "finance"],
   ["/advertisers/*/invoices/*", invoicePage, "advertiser", "finance"],
   ["/advertisers/*/invoices/*/ads/*/days/*", linePage, "advertiser", "finance"],
   ["/advertisers/*/ads/*/windows/*", windowPage, "advertiser", "finance", "fraud"],

@@ -2,7 +2,7 @@
 // Links between pages. Where the reader's role may not follow one, it is plain text.
 import { href, path } from "../lib/address.js";
 import { may } from "../lib/session.js";
-import { iso } from "../lib/time.js";
+import { endOf, iso, startOfDay } from "../lib/time.js";
 import { given, link } from "./parts.js";
 
 /**
@@ -11,6 +11,16 @@ import { given, link } from "./parts.js";
  */
 export function dashboardAddress(advertiser, query) {
   return href(path`/advertisers/${advertiser}`, query);
+}
+
+/**
+ * The dashboard of one billing day.
+ * @param {string} advertiser
+ * @param {string} day
+ */
+export function dayAddress(advertiser, day) {
+  const startMs = startOfDay(day);
+  return dashboardAddress(advertiser, { from: iso(startMs), to: iso(endOf(startMs, "day")) });
 }
 
 /** @param {string} advertiser */

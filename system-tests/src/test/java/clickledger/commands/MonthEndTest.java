@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Statements and journals of the last two days of January and the first of February. */
+/** Reports on the last two days of January and the first of February, and on the second while it is open. */
 class MonthEndTest {
     private static final Instant NOON = Instant.parse("2027-01-30T12:00:00Z");
 
@@ -34,6 +34,7 @@ class MonthEndTest {
 
     private static ManualCluster cluster;
     private static Api api;
+    private static JsonNode sealedInvoice;
 
     @BeforeAll
     static void billThreeDays() throws IOException {
@@ -64,6 +65,28 @@ class MonthEndTest {
         cluster.store("/v1/clicks", List.of(click("february", 17, 1, cluster.now(), 70_000)));
         cluster.setClock(Instant.parse("2027-02-02T07:00:00Z"));
         cluster.awaitSeal("2027-02-01");
+        sealedInvoice = api.read("/v1/periods/2027-01-30/invoices/17");
+
+        cluster.store(
+                "/v1/clicks",
+                List.of(click("open", 18, 1, cluster.now(), 900_000), click("open too", 18, 2, cluster.now(), 5_000)));
+        cluster.store("/v1/verdicts", List.of(verdict("v", "a", "retract")));
+        cluster.store(
+                "/v1/credits",
+                List.of(Map.of(
+                        "credit_id",
+                        "d",
+                        "advertiser_id",
+                        17,
+                        "amount_micros",
+                        30_000,
+                        "kind",
+                        "pricing",
+                        "reason",
+                        "why",
+                        "service_period",
+                        "2027-01-30")));
+        cluster.publish();
     }
 
     @AfterAll
@@ -141,6 +164,79 @@ class MonthEndTest {
                         "credits,2027-01-31,,goodwill,USD,0,0,0,50000,",
                         "total,2027-01-31,,,USD,2250,1,22354000,50000,4");
         assertThat(api.get("/v1/periods/2027-02-02/journal.csv").status()).isEqualTo(409);
+    }
+
+    @Test
+    void anOpenDayShowsItsRunningTotalAndItsLargestChanges() {
+        assertThat(run("periods").replaceAll(" +", " "))
+                .contains(
+                        "2027-01-31 sealed 2,250 22.354000 0.050000",
+                        "2027-02-02 open 3 1.155000 0.030000 so far",
+                        "the day before, which cost 0.070000",
+                        "\n 18 0.905000 0.000000 +0.905000\n 17 0.250000 0.070000 +0.180000");
+
+        JsonNode sealed = api.read("/v1/periods/2027-01-31/running?top=2");
+        String[] figures = {"clicks", "cost_micros", "credit_count", "credits_micros"};
+        assertThat(row(sealed, figures)).isEqualTo(row(api.read("/v1/periods/2027-01-31"), figures));
+        assertThat(Api.rows(sealed.get("falls"), "advertiser_id", "change_micros"))
+                .containsExactly("17 -650000", "101 -10000");
+    }
+
+    @Test
+    void countsGoByMonthInAnyZoneAndAdsByDay() {
+        String months = "/v1/advertisers/17/counts?from=2027-01-01&to=2027-03-01&step=month";
+        assertThat(Api.rows(api.list(months, "windows", 1), "date", "cost_micros"))
+                .containsExactly("2027-01-01 608000", "2027-02-01 70000");
+        assertThat(Api.rows(api.list(months + "&zone=Pacific/Marquesas", "windows", 1), "start", "cost_micros"))
+                .containsExactly("2027-01-01T09:30:00Z 678000");
+        assertThat(run("counts", "17", "--step", "month")).containsPattern("(?m)^2027-02 +1 +0 +0.070000");
+        assertThat(run("counts", "18", "--by-ad", "--step", "day", "--zone", "America/Los_Angeles"))
+                .containsPattern("2027-02-01 +1 +1 +0 +0.900000\\s+2027-02-01 +2 +1 +0 +0.005000");
+        assertThat(run("counts", "18", "--by-ad", "--step", "day", "--day", "2027-02-02", "--zone", "+05:45", "--csv"))
+                .startsWith("start,ad_id,gross_clicks,")
+                .contains("2027-02-02T00:00:00+05:45,2,1,0,1,5000,");
+    }
+
+    @Test
+    void anInvoiceStaysAsItWasAndLeadsToWhatChangedAfterItsSeal() {
+        JsonNode after = api.read(sealedInvoice.get("changes_url").asString());
+
+        assertThat(api.read(after.at("/invoice/url").asString())).isEqualTo(sealedInvoice);
+        assertThat(Api.rows(List.of(after.get("invoiced"), after.get("now")), "clicks", "cost_micros"))
+                .containsExactly("2 504000", "3 608000");
+        assertThat(Api.rows(after.get("changes"), "billing_period", "reason", "cost_delta_micros", "sealed"))
+                .containsExactly(
+                        "2027-01-31 late 104000 true",
+                        "2027-01-31 fraud -250000 true",
+                        "2027-02-02 reinstated 250000 false");
+        assertThat(row(api.read(after.at("/changes/0/invoice/url").asString()), "period", "cost_micros"))
+                .isEqualTo("2027-01-31 -146000");
+        assertThat(Api.rows(after.get("credits"), "billing_period", "credits_micros"))
+                .containsExactly("2027-02-02 30000");
+
+        String changes = run("invoice", "changes", "2027-01-30", "17");
+        assertThat(changes)
+                .contains(
+                        "fraud: -1 clicks, cost -0.250000; billed to 2027-01-31, on invoice 4502 ",
+                        "(pricing): bill -0.030000; billed to 2027-02-02, which is not sealed yet");
+        // They leave it out while the control shard is slow to answer.
+        ManualCluster.eventually().untilAsserted(() -> {
+            assertThat(run("invoice", "show", "2027-01-30", "17")).endsWith(changes);
+            assertThat(run("counts", "17", "--day", "2027-01-30")).endsWith(changes);
+        });
+        assertThat(run("invoice", "changes", "2027-01-30", "17", "--ad", "2"))
+                .startsWith("nothing of 2027-01-30 has changed");
+    }
+
+    @Test
+    void theFraudDeskSeesTheChangesButNoInvoicesOrCredits() {
+        Api desk = api.as(run("token", "create", "desk", "--role", "fraud"));
+
+        JsonNode after = desk.read("/v1/advertisers/17/periods/2027-01-30/changes");
+
+        assertThat(after.get("changes")).hasSize(3);
+        assertThat(after.findValues("invoice")).hasSize(4).allMatch(JsonNode::isNull);
+        assertThat(after.get("credits")).isEmpty();
     }
 
     private static void clickEvery(int step) {

@@ -110,6 +110,36 @@ class ConsoleTest {
     }
 
     @Test
+    void anInvoiceAndItsDaysDashboardLeadToTheInvoiceOfALaterChange() throws IOException {
+        signInAsAdvertiser(ACME);
+        String[] story = {"4 billable for 4.050001", "now 3 billable for 2.800001", "fraud −1 −1.25"};
+        browser.open("/advertisers/17/invoices/2027-01-04");
+        browser.seesInCard("After the seal", story);
+        browser.click("Dashboard of this day");
+        browser.sees("2027-01-04 00:00 to 2027-01-05 00:00");
+        browser.seesInCard("After the seal", story);
+        browser.click("No. 3");
+        browser.sees("Invoice for 2027-01-05");
+        browser.click("Statement of this month");
+        browser.sees("Statement for 2027-01", "Amount due (USD) 2.80");
+
+        browser.open("/advertisers/17?range=30d");
+        browser.click("By month");
+        browser.seesInCard("Latest months", "2027-01revised", "5 2 3 2.800001");
+        browser.click("Ads by month as CSV");
+        assertThat(browser.downloaded("ads-by-month-17-2026-12-01.csv"))
+                .contains("2027-01-01T00:00:00-05:00,2,2,1,1,700000");
+    }
+
+    @Test
+    void anOpenPeriodShowsItsRunningTotal() {
+        signInAs("finance");
+        browser.open("/periods/2027-01-06");
+        browser.sees("Cost so far (USD)", "Day before (USD) −1.25");
+        browser.seesInCard("Largest rises", "17 0.00", "+1.25");
+    }
+
+    @Test
     void theChartIsLiveAndTellsUnknownFromZero() {
         signInAsAdvertiser(21);
         browser.sees("Gross clicks 0");

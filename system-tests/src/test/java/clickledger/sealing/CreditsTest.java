@@ -59,7 +59,11 @@ class CreditsTest {
                         credit("charge", 17, -2_002_000),
                         with(credit("no-clicks", 18, 5_000_000), "reason", ODD)));
         cluster.setClock(Instant.parse("2027-01-07T06:14:59.999Z"));
-        cluster.store("/v1/credits", List.of(credit("last", 17, 1_000_000), credit("undone", 18, -5_000_000)));
+        cluster.store(
+                "/v1/credits",
+                List.of(
+                        credit("last", 17, 1_000_000),
+                        with(with(credit("null", 18, -5_000_000), "reason", "\tundone "), "public_reason", "NULL")));
         cluster.setClock(Instant.parse("2027-01-07T12:00:00Z"));
         cluster.store("/v1/clicks", List.of(click("d", 17, 1, cluster.now(), 4_000)));
         cluster.setClock(Instant.parse("2027-01-08T12:00:00Z"));
@@ -186,7 +190,7 @@ class CreditsTest {
                 "/v1/advertisers/17/credits?credit_id=fix")) {
             assertThat(advertiser.get(path).text()).contains("fix", "üü").doesNotContain(SECRET, "admin");
         }
-        assertThat(advertiser.list("/v1/advertisers/17/credits?credit_id=undone", "credits", 5))
+        assertThat(advertiser.list("/v1/advertisers/17/credits?credit_id=null", "credits", 5))
                 .isEmpty();
         for (String path : List.of("/v1/credits", "/v1/advertisers/18/credits", "/v1/periods/2027-01-06/credits.csv")) {
             assertThat(advertiser.get(path).status()).isEqualTo(403);
@@ -279,6 +283,25 @@ class CreditsTest {
         assertThat(admin.read("/v1/verdicts?click_id=v1").get("verdicts")).isEmpty();
     }
 
+    /** A malformed id fails the lookup of the rows around it, which are then read one by one. */
+    @Test
+    void aLookupFindsWhatEachRowAloneDoes() throws IOException {
+        String near = "2027-01-05T12:00:01Z";
+        JsonNode found = admin.post(
+                        "/v1/clicks/lookup",
+                        Map.of("clicks", List.of(Map.of("click_id", "a"), Map.of("click_id", "a", "event_time", near))))
+                .json();
+        assertThat(rows(found.get("clicks"), "index", "billing_period", "cost_micros", "void"))
+                .containsExactly("1 2027-01-05 200004000 false");
+        assertThat(found.get("unread")).isEmpty();
+
+        Path file = Files.writeString(
+                folder.resolve("odd.csv"),
+                "click_id,event_time\n" + ("a,\n" + "x".repeat(129) + ",\na," + near + "\n").repeat(9));
+        assertThat(run("void", file.toString(), "--preview").out())
+                .contains("would void 1 clicks, cost 200.004000", "9 name no click and 9 are bad");
+    }
+
     @Test
     void aRowWhoseTypeContradictsItsSignIsBadButAnExportCanBeSentAgain() throws IOException {
         String file = Files.writeString(folder.resolve("typed.csv"), """
@@ -293,10 +316,13 @@ class CreditsTest {
 
         assertThat(typed.out()).contains("2 new, 0 duplicate, 2 bad", "would credit 8.000000 and charge 4.000000");
         assertThat(typed.err()).contains("typed.csv:2: type is Charge", "typed.csv:3: type is credit");
-        Path export = Files.writeString(
-                folder.resolve("export.csv"),
-                admin.get("/v1/periods/2027-01-06/credits.csv").text());
-        assertThat(run("credits", "send", export.toString()).out()).contains("0 new, 5 duplicate");
+        for (String name : List.of("credits.csv", "credits.ndjson")) {
+            Path export = Files.writeString(
+                    folder.resolve("exported-" + name),
+                    admin.get("/v1/periods/2027-01-06/" + name).text());
+            assertThat(run("credits", "send", export.toString()).succeeded().out())
+                    .contains("5 rows: 0 new, 5 duplicate, 0 bad");
+        }
     }
 
     @Test

@@ -129,6 +129,8 @@ class SourcesTest {
         assertThat(run("export", "--period", "2027-01-08", "--into", warehouse.toString())
                         .err())
                 .contains("of the ledger only");
+        assertThat(Command.clickledger("verify", warehouse).err())
+                .contains("2027-01-05 is an export of the ledger only", "without --ledger-only");
     }
 
     @Test

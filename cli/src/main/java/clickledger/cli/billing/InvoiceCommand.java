@@ -38,7 +38,7 @@ public final class InvoiceCommand {
         }
     }
 
-    @Command(name = "show", description = "Show one invoice with all its lines.")
+    @Command(name = "show", description = "Show one invoice with all its lines, and what has changed since.")
     void show(
             @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
             @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
@@ -63,7 +63,24 @@ public final class InvoiceCommand {
                 output.line("%s", Wording.invoice(invoice, Wording.currencyDigits(client)));
                 invoice.get("lines").forEach(line -> output.line("  %s", Wording.line(line)));
                 invoice.path("credits").forEach(credit -> output.line("  %s", Wording.credit(credit)));
+                new AfterSeal(period, advertiser, null, output).append(client);
             });
+        }
+    }
+
+    @Command(
+            name = "changes",
+            description = "Show what has changed in a sealed day, and the later invoices that bill it.")
+    void changes(
+            @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
+            @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
+            @Option(names = "--ad", paramLabel = "ID", description = "Only this ad.") @Nullable String ad,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            AfterSeal after = new AfterSeal(period, advertiser, ad, output);
+            output.report(client.get(after.query().text()), after::print);
         }
     }
 

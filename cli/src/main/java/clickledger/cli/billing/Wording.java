@@ -24,6 +24,10 @@ public final class Wording {
         return Money.format(Money.ofMicros(micros));
     }
 
+    static String signedMoney(BigInteger micros) {
+        return (micros.signum() > 0 ? "+" : "") + money(micros);
+    }
+
     public static String currency(ClickLedgerClient client) {
         return text(client.get("/v1/status").required("billing"), "currency");
     }

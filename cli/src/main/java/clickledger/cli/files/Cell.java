@@ -7,7 +7,7 @@ record Cell(String text, Form form) {
         PLAIN,
         /** A JSON string. The file had {@code null} to say that there is no value, and didn't use it. */
         STRING,
-        /** Marked as meant exactly so: by {@link CsvGuard}, or by being a click as the API lists it. */
+        /** Marked as meant exactly so: by {@link CsvGuard}, or by being a click or credit as the API lists it. */
         EXACT,
         /** A JSON object, array or boolean, which no field takes. */
         OTHER

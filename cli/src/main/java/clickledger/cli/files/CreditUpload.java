@@ -98,6 +98,13 @@ public final class CreditUpload {
         }
 
         @Override
+        public boolean isTotal(InputRow row) {
+            return "total".equals(row.optionalText("type"))
+                    && !row.cells().containsKey("credit_id")
+                    && !row.cells().containsKey("advertiser_id");
+        }
+
+        @Override
         public Credit item(InputRow row, Path file) {
             String publicReason = row.optionalText("public_reason");
             return new Credit(

@@ -122,7 +122,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
             listener.badRow(line, "it is not a JSON object");
             return;
         }
-        boolean listed = isListed(row);
+        boolean listed = isListed(row) || isExportedCredit(row);
         Map<String, String> names = new HashMap<>();
         Map<String, Cell> cells = new HashMap<>();
         for (Property property : row) {
@@ -154,6 +154,10 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 && row.stream().allMatch(property -> LISTED.contains(property.name))
                 && Stream.of("click", "duplicate")
                         .anyMatch(status -> row.contains(new Property("status", new Cell(status, Cell.Form.STRING))));
+    }
+
+    private static boolean isExportedCredit(List<Property> row) {
+        return Stream.of("credit_id", "number", "author", "received_at").allMatch(name -> has(row, name));
     }
 
     private static boolean has(List<Property> row, String name) {

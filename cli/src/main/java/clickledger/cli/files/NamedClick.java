@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
+import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -18,22 +18,37 @@ import tools.jackson.databind.JsonNode;
 /**
  * The click that a row means now: the one at its time, or else its id's latest.
  *
- * @param lastAttemptAt the stamp of its id's last valid attempt
  * @param verdictIds those that are taken for its id
  */
-record NamedClick(
-        Instant eventTime,
-        boolean isVoid,
-        long costMicros,
-        String billingPeriod,
-        Instant lastAttemptAt,
-        List<String> verdictIds) {
+record NamedClick(Instant eventTime, boolean isVoid, long costMicros, String billingPeriod, List<String> verdictIds) {
     /**
      * Null if there is none, if it is too old for a story, or if it is another advertiser's. It blocks.
      *
      * @throws ApiException also if the id {@link #hasTooManyAttempts}
      */
     static @Nullable NamedClick find(ClickLedgerClient client, Verdict row) {
+        return storyOf(client, row).map(NamedClick::ofStory).orElse(null);
+    }
+
+    /** The same, if a void can reach it at this time. */
+    static Optional<NamedClick> inReach(ClickLedgerClient client, Verdict row, Instant now) {
+        return storyOf(client, row)
+                .filter(story ->
+                        row.eventTime() != null || hasAttemptSince(story, now.minusMillis(ClickRules.HORIZON_MS)))
+                .map(NamedClick::ofStory)
+                .filter(click -> !click.eventTime()
+                        .plusMillis(ClickRules.VERDICT_REACH_MS)
+                        .isBefore(now));
+    }
+
+    static NamedClick ofLookup(JsonNode click) {
+        return of(
+                click,
+                click.required("cost_micros").longValue(),
+                click.required("verdict_ids").valueStream());
+    }
+
+    private static Optional<JsonNode> storyOf(ClickLedgerClient client, Verdict row) {
         JsonNode story;
         try {
             story = client.get("/v1/clicks?click_id=" + URLEncoder.encode(row.clickId(), UTF_8)
@@ -42,35 +57,51 @@ record NamedClick(
                             : "&event_time=" + row.eventTime().toEpochMilli()));
         } catch (ApiException failure) {
             if (isNotFound(failure) && !hasTooManyAttempts(failure)) {
-                return null;
+                return Optional.empty();
             }
             throw failure;
         }
-        return story.hasNonNull("event_time") && !isAnothers(story, row.advertiserId()) ? of(story) : null;
+        return story.hasNonNull("event_time")
+                        && clickIn(story).noneMatch(click -> isAnothers(click, row.advertiserId()))
+                ? Optional.of(story)
+                : Optional.empty();
     }
 
-    private static NamedClick of(JsonNode story) {
-        return new NamedClick(
-                Instant.parse(story.required("event_time").asString()),
-                story.required("void").asBoolean(),
+    private static NamedClick ofStory(JsonNode story) {
+        return of(
+                story,
                 clickIn(story)
                         .mapToLong(click -> click.required("cost_micros").longValue())
                         .findFirst()
                         .orElse(0),
-                story.required("billing_period").asString(),
-                story.required("attempts")
-                        .valueStream()
-                        .filter(attempt -> Set.of("accepted", "duplicate")
-                                .contains(attempt.required("status").asString()))
-                        .map(attempt ->
-                                Instant.parse(attempt.required("received_at").asString()))
-                        .reduce(Instant.EPOCH, BinaryOperator.maxBy(Comparator.naturalOrder())),
                 story.required("verdicts")
                         .valueStream()
-                        .filter(verdict ->
-                                !verdict.required("status").asString().equals("rejected"))
-                        .map(verdict -> verdict.required("verdict_id").asString())
-                        .toList());
+                        .filter(NamedClick::holdsItsKey)
+                        .map(verdict -> verdict.required("verdict_id")));
+    }
+
+    private static boolean holdsItsKey(JsonNode verdict) {
+        return !verdict.required("status").asString().equals("rejected")
+                || verdict.path("code").asString("").equals("too_old");
+    }
+
+    private static NamedClick of(JsonNode click, long costMicros, Stream<JsonNode> verdictIds) {
+        return new NamedClick(
+                Instant.parse(click.required("event_time").asString()),
+                click.required("void").asBoolean(),
+                costMicros,
+                click.required("billing_period").asString(),
+                verdictIds.map(JsonNode::asString).toList());
+    }
+
+    private static boolean hasAttemptSince(JsonNode story, Instant time) {
+        return story.required("attempts")
+                .valueStream()
+                .filter(attempt -> Set.of("accepted", "duplicate")
+                        .contains(attempt.required("status").asString()))
+                .anyMatch(attempt -> !Instant.parse(
+                                attempt.required("received_at").asString())
+                        .isBefore(time));
     }
 
     /** The attempt that is the story's click. */
@@ -91,10 +122,8 @@ record NamedClick(
         return "not_found".equals(failure.code());
     }
 
-    private static boolean isAnothers(JsonNode story, @Nullable Long advertiserId) {
+    static boolean isAnothers(JsonNode click, @Nullable Long advertiserId) {
         return advertiserId != null
-                && clickIn(story)
-                        .anyMatch(click ->
-                                !click.required("advertiser_id").asString().equals(advertiserId.toString()));
+                && !click.required("advertiser_id").asString().equals(advertiserId.toString());
     }
 }

@@ -36,6 +36,11 @@ final class Upload<T> {
 
         T item(InputRow row, Path file);
 
+        /** Whether the line is an export's control total, and so no row. */
+        default boolean isTotal(InputRow row) {
+            return false;
+        }
+
         /** Null unless there is nothing to send for it. It then counts as a duplicate. */
         default @Nullable String whyLeftOut(T item) {
             return null;
@@ -157,7 +162,11 @@ final class Upload<T> {
                 @Override
                 public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
                     try {
-                        T item = kind.item(new InputRow(cells, times, source.commaGroupsDigits()), file);
+                        InputRow row = new InputRow(cells, times, source.commaGroupsDigits());
+                        if (kind.isTotal(row)) {
+                            return;
+                        }
+                        T item = kind.item(row, file);
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }

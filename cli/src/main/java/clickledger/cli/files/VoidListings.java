@@ -58,6 +58,11 @@ final class VoidListings implements AutoCloseable {
         return read(client, clickId).thenComposeAsync(send, rows).exceptionally(VoidListings::outcomeOf);
     }
 
+    /** For other requests that rows share. */
+    Executor requestThreads() {
+        return requests;
+    }
+
     /** For a row's further reads, which block. */
     Executor rowThreads() {
         return rows;

@@ -5,7 +5,6 @@ import clickledger.cli.billing.Wording;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
-import clickledger.core.model.ClickRules;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
@@ -14,11 +13,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
     private static final Outcome VOIDS = new Outcome(Outcome.Status.ACCEPTED, null, null);
     private static final Outcome NO_EFFECT = new Outcome(Outcome.Status.DUPLICATE, null, null);
+    private static final Outcome UNMATCHED =
+            new Outcome(Outcome.Status.PENDING, "unmatched", "it names no click that a void can reach now");
 
     /** {@code click} is set before the row's outcome, if the row names one. */
     record Item(@JsonUnwrapped VerdictRow row, @JsonIgnore AtomicReference<@Nullable NamedClick> click) {}
@@ -48,15 +49,15 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
             long bad) {}
 
     private final VerdictUpload sending;
-    private final Executor threads;
+    private final VoidListings listings;
     private final Set<String> voided = new HashSet<>();
     private final Set<List<String>> keys = new HashSet<>();
     private final SortedMap<String, Total> periods = new TreeMap<>();
-    private Instant now = Instant.EPOCH;
+    private @Nullable ClickNames names;
 
     VoidPreview(VerdictFiles files, VoidListings listings) {
         sending = new VerdictUpload(files, listings);
-        threads = listings.rowThreads();
+        this.listings = listings;
     }
 
     @Override
@@ -75,7 +76,8 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
         if (!status.hasNonNull("now")) {
             throw new IOException("the cluster can't tell its time, on which a void's reach depends; try again");
         }
-        now = Instant.parse(status.required("now").asString());
+        names = new ClickNames(
+                client, listings, Instant.parse(status.required("now").asString()));
     }
 
     @Override
@@ -92,7 +94,13 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
 
     @Override
     public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
-        return CompletableFuture.supplyAsync(() -> judge(client, item), threads).exceptionally(VoidListings::outcomeOf);
+        return Objects.requireNonNull(names)
+                .find(item.row().verdict())
+                .thenApply(click -> {
+                    click.ifPresent(item.click()::set);
+                    return click.isPresent() ? VOIDS : UNMATCHED;
+                })
+                .exceptionally(VoidListings::outcomeOf);
     }
 
     @Override
@@ -141,23 +149,5 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
                     report.rows(), report.noEffect(), report.unmatched(), report.bad());
             output.line("nothing was changed; leave out --preview to void them");
         });
-    }
-
-    private Outcome judge(ClickLedgerClient client, Item item) {
-        Verdict verdict = item.row().verdict();
-        NamedClick click = NamedClick.find(client, verdict);
-        if (click == null || !isInReach(verdict, click)) {
-            return new Outcome(Outcome.Status.PENDING, "unmatched", "it names no click that a void can reach now");
-        }
-        item.click().set(click);
-        return VOIDS;
-    }
-
-    private boolean isInReach(Verdict verdict, NamedClick click) {
-        return !click.eventTime().plusMillis(ClickRules.VERDICT_REACH_MS).isBefore(now)
-                && (verdict.eventTime() != null
-                        || !click.lastAttemptAt()
-                                .plusMillis(ClickRules.HORIZON_MS)
-                                .isBefore(now));
     }
 }

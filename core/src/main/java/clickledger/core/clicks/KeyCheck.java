@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.explain.ChangeReads;
+import clickledger.core.explain.LookUpClicks;
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.explain.Search;
@@ -27,7 +28,12 @@ record KeyCheck(ReplicaContext context, Ownership ownership) {
         return switch (request) {
             case OfKeys<?> ranged ->
                 whileTrue(() -> ownership.keys().equals(ranged.keys()), () -> handler.apply(ranged.request()));
-            case ReadStory _, ChangeReads.ReadChanges _, LookUpVerdicts _, RescuedAttempts _, RescuedVerdicts _ ->
+            case ReadStory _,
+                    ChangeReads.ReadChanges _,
+                    LookUpVerdicts _,
+                    LookUpClicks _,
+                    RescuedAttempts _,
+                    RescuedVerdicts _ ->
                 whileTrue(
                         () -> clickIds(request).stream().allMatch(ownership.keys()::containsClickId),
                         () -> handler.apply(request));
@@ -74,6 +80,8 @@ record KeyCheck(ReplicaContext context, Ownership ownership) {
             case ReadStory read -> List.of(read.clickId());
             case ChangeReads.ReadChanges read -> List.of(read.clickId());
             case LookUpVerdicts(List<String> clickIds) -> clickIds;
+            case LookUpClicks lookup ->
+                lookup.names().stream().map(LookUpClicks.Name::clickId).toList();
             default -> WritePart.clickIds(request);
         };
     }

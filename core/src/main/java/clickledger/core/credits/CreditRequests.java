@@ -77,6 +77,10 @@ public final class CreditRequests {
             @Nullable Integer period,
             long afterNumber,
             int limit) implements Request<Entries> {
+        public ListEntries after(long number) {
+            return new ListEntries(caller, advertiserId, period, number, limit);
+        }
+
         @Override
         public Lane lane() {
             return Lane.BULK;

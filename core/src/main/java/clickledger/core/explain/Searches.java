@@ -35,7 +35,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link Search} requests and {@link LookUpVerdicts}, off the loop. It finds only ids that the shard owns now. */
+/** Answers the {@link Search} requests and the lookups, off the loop. It finds only ids that the shard owns now. */
 public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Supplier<KeyRange> keys) {
     /** How many matching rows one request handles. So many costs can't overflow a sum. */
     private static final int ROWS_A_STEP = Search.STEP_BYTES / Search.ATTEMPT_BYTES;
@@ -76,6 +76,8 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
             case Search.SelectVerdicts select ->
                 run(null, rows -> verdicts(select.author() == null ? rows.all() : rows, select));
             case LookUpVerdicts(List<String> clickIds) -> context.readBarrier().thenCompose(_ -> lookUp(clickIds));
+            case LookUpClicks(List<LookUpClicks.Name> names) ->
+                context.readBarrier().thenCompose(_ -> new ClickLookup(context, shard, ids).answer(names));
             case Search.FindClicks find ->
                 context.readBarrier().thenCompose(_ -> {
                     IdHistory history = ids.history();

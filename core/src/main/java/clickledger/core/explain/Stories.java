@@ -22,6 +22,7 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -171,26 +172,54 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
 
     /** The one that a void with this time would name, whatever its age. */
     private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, IdHistory history, long nowMs) {
-        NearClicks.Target target = new NearClicks.Target(clickId, timeMs, null, 0, nowMs);
-        Lineage lineage = Lineages.read(history, Map.of(clickId, 0L)).get(clickId);
-        List<Charge> nearest = Candidate.nearest(
-                lineage != null
-                        ? lineage.candidates(timeMs, nowMs)
-                        : NearClicks.find(history, List.of(target), nowMs).getOrDefault(target, List.of()));
+        ClickKey key = new ClickKey(clickId, timeMs);
+        List<ClickKey> nearest = nearestClicks(List.of(key), history, nowMs).getOrDefault(key, List.of());
         if (nearest.size() > 1) {
             throw new Refusal(Refusal.Code.CONFLICT, "two clicks with this click_id are equally near that event_time");
         }
-        return firstClick(clickId, nearest.stream().map(Charge::eventTimeMs).toList(), history);
+        return firstClick(clickId, nearest.stream().map(ClickKey::eventTimeMs).toList(), history);
+    }
+
+    /** For each id and time, the clicks that are nearest to it: one, unless there is none or a tie. */
+    static Map<ClickKey, List<ClickKey>> nearestClicks(List<ClickKey> keys, IdHistory history, long nowMs) {
+        List<NearClicks.Target> targets = keys.stream()
+                .map(key -> new NearClicks.Target(key.clickId(), key.eventTimeMs(), null, 0, nowMs))
+                .toList();
+        Map<String, Lineage> lineages =
+                Lineages.read(history, keys.stream().collect(Collectors.toMap(ClickKey::clickId, _ -> 0L, Math::min)));
+        Map<NearClicks.Target, List<Candidate>> ordinary = NearClicks.find(
+                history,
+                targets.stream()
+                        .filter(target -> !lineages.containsKey(target.clickId()))
+                        .toList(),
+                nowMs);
+        Map<ClickKey, List<ClickKey>> nearest = new LinkedHashMap<>();
+        for (NearClicks.Target target : targets) {
+            Lineage lineage = lineages.get(target.clickId());
+            List<Charge> clicks = Candidate.nearest(
+                    lineage != null
+                            ? lineage.candidates(target.eventTimeMs(), nowMs)
+                            : ordinary.getOrDefault(target, List.of()));
+            nearest.put(
+                    new ClickKey(target.clickId(), target.eventTimeMs()),
+                    clicks.stream()
+                            .map(click -> new ClickKey(target.clickId(), click.eventTimeMs()))
+                            .toList());
+        }
+        return nearest;
+    }
+
+    static int billingPeriod(BillingCalendar calendar, long eventTimeMs, long stampMs) {
+        return Math.max(calendar.periodOf(eventTimeMs), calendar.firstUncutPeriod(stampMs));
     }
 
     private ClickStory.Click counted(StoredAttempt click, VerdictStory verdicts) {
-        BillingCalendar calendar = context.spec().calendar();
         long eventTimeMs = click.attempt().eventTimeMs();
         return new ClickStory.Click(
                 click.attempt(),
                 click.stampMs(),
                 ClickRules.windowStartMs(eventTimeMs),
-                Math.max(calendar.periodOf(eventTimeMs), calendar.firstUncutPeriod(click.stampMs())),
+                billingPeriod(context.spec().calendar(), eventTimeMs, click.stampMs()),
                 ClickRules.isLate(eventTimeMs, click.stampMs()),
                 verdicts.isVoid(eventTimeMs));
     }

@@ -47,12 +47,18 @@ public enum FormatGate {
     SPEND(3),
     /** The feed may begin at a time. */
     FEED_SINCE(3),
+    /** Counts by month or in another zone, and ads by day. */
+    CALENDAR_READS(3),
+    /** A period's running total, and what has changed after its seal. */
+    PERIOD_READS(3),
 
     // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
     VOID_STATES(3),
     /** One request reads the verdicts on many click ids. */
     VERDICT_LOOKUP(3),
+    /** One request finds the clicks that many voids would name. */
+    CLICK_LOOKUP(3),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
     RULE_SALT(3),
     /** A rule's retraction may give reasons. */

@@ -3,6 +3,8 @@ package clickledger.core.ledger;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -17,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class CountReads {
     private CountReads() {}
 
-    /** Hours and days begin in the billing zone. */
+    /** Steps begin in the billing zone, unless a read brings the calendar of another {@code zone}. */
     public enum Step {
         MINUTE,
         HOUR,
-        DAY
+        DAY,
+        @Since(3)
+        MONTH
     }
 
     /** The counts of one ad, or without {@code adId} of all the advertiser's ads, oldest first. */
@@ -32,7 +36,14 @@ public final class CountReads {
             TimeRange range,
             Step step,
             @Nullable Long asOfMs,
-            Page page) implements Request<Counts> {}
+            Page page,
+            @Since(3) @Nullable BillingCalendar zone)
+            implements Request<Counts> {
+        public ReadCounts(
+                long advertiserId, @Nullable Long adId, TimeRange range, Step step, @Nullable Long asOfMs, Page page) {
+            this(advertiserId, adId, range, step, asOfMs, page, null);
+        }
+    }
 
     @Format("ledger.counts")
     public record Counts(
@@ -52,7 +63,7 @@ public final class CountReads {
     }
 
     /**
-     * The figures of one minute, hour or day.
+     * The figures of one step.
      *
      * @param revision how many entries the figures sum; for one ad and one minute, its newest entry's revision
      * @param watermarkMs that of the newest of those entries
@@ -109,6 +120,43 @@ public final class CountReads {
 
         static AdTotal read(ByteReader rows) {
             return new AdTotal(rows.readSigned(), PackedPage.readAmounts(rows));
+        }
+    }
+
+    /** Each ad's figures in each step, in order of step and then ad. All pages show the same watermark. */
+    @Format(value = "ledger.read-ad-steps", since = 3)
+    public record ReadAdSteps(
+            long advertiserId,
+            TimeRange range,
+            Step step,
+            @Nullable Long asOfMs,
+            Page page,
+            @Nullable BillingCalendar zone)
+            implements Request<AdSteps> {}
+
+    @Format(value = "ledger.ad-steps", since = 3)
+    public record AdSteps(
+            long watermarkMs, List<AdStep> ads, @Nullable String nextCursor) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(watermarkMs, PackedPage.pack(ads, AdStep::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static AdSteps of(PackedPage page) {
+            return new AdSteps(page.watermarkMs(), page.unpack(AdStep::read), page.nextCursor());
+        }
+    }
+
+    public record AdStep(long startMs, AdTotal ad) {
+        void write(ByteWriter rows) {
+            rows.writeSigned(startMs);
+            ad.write(rows);
+        }
+
+        static AdStep read(ByteReader rows) {
+            return new AdStep(rows.readSigned(), AdTotal.read(rows));
         }
     }
 

@@ -25,17 +25,31 @@ public record BillingCalendar(String zone, long graceMs, List<Offset> offsets) {
 
     /** Fixes the zone's present rules for the hundred years from {@code createdAtMs}. */
     public static BillingCalendar of(ZoneId zone, long graceMs, long createdAtMs) {
+        return new BillingCalendar(
+                zone.getId(), graceMs, offsetsOf(zone, createdAtMs - PAST_MS, createdAtMs + FUTURE_MS));
+    }
+
+    /** Another zone's days, by its present rules. They hold between the two times, as far as this calendar's do. */
+    public BillingCalendar inZone(ZoneId other, long fromMs, long toMs) {
+        long firstMs = offsets.getFirst().fromMs();
+        return new BillingCalendar(
+                other.getId(),
+                graceMs,
+                offsetsOf(other, Math.max(fromMs, firstMs), Math.min(toMs, firstMs + PAST_MS + FUTURE_MS)));
+    }
+
+    private static List<Offset> offsetsOf(ZoneId zone, long fromMs, long toMs) {
         ZoneRules rules = zone.getRules();
-        Instant from = Instant.ofEpochMilli(createdAtMs - PAST_MS);
+        Instant from = Instant.ofEpochMilli(fromMs);
         List<Offset> offsets = new ArrayList<>();
         offsets.add(new Offset(from.toEpochMilli(), rules.getOffset(from).getTotalSeconds() * 1000));
         for (ZoneOffsetTransition next = rules.nextTransition(from);
-                next != null && next.getInstant().toEpochMilli() < createdAtMs + FUTURE_MS;
+                next != null && next.getInstant().toEpochMilli() < toMs;
                 next = rules.nextTransition(next.getInstant())) {
             offsets.add(new Offset(
                     next.getInstant().toEpochMilli(), next.getOffsetAfter().getTotalSeconds() * 1000));
         }
-        return new BillingCalendar(zone.getId(), graceMs, List.copyOf(offsets));
+        return List.copyOf(offsets);
     }
 
     /** The period that holds the time. Hot paths should keep the borders rather than call this for each click. */

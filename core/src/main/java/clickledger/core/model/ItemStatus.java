@@ -39,6 +39,11 @@ public enum ItemStatus {
         return code;
     }
 
+    /** Whether it is of a void that is stored but rejected, and so holds no key. */
+    public boolean isRejectedVoid() {
+        return this == OTHER_TIME || this == OTHER_ADVERTISER || this == AMBIGUOUS;
+    }
+
     public static ItemStatus of(int code) {
         if (code < 0 || code >= BY_CODE.size()) {
             throw new IllegalArgumentException("unknown item status " + code);

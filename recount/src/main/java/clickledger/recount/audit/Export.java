@@ -50,6 +50,11 @@ final class Export {
             throw new BrokenArchiveException(SEAL, "is missing");
         }
         seal = sealOf(folder);
+        if (under("empty/").isEmpty() && !under("ledger/").isEmpty()) {
+            throw new IOException(
+                    folder + " is an export of the ledger only. Its files match " + CHECKSUMS
+                            + ", but it has no clicks to recount; export the period without --ledger-only, into another folder");
+        }
         checkNames();
     }
 

@@ -46,7 +46,7 @@ final class SourcesCsv {
         this.file = file;
     }
 
-    void add(Row row) {
+    void add(Row row, boolean isPartial) {
         long netClicks = row.grossClicks() - row.voidedClicks();
         BigInteger netMicros = row.grossMicros().subtract(row.voidedMicros());
         clicks += netClicks;
@@ -62,7 +62,7 @@ final class SourcesCsv {
                 row.voidedMicros(),
                 netClicks,
                 netMicros,
-                row.source() == null ? "rest" : "source"));
+                row.source() == null ? "rest" : isPartial ? "partial" : "source"));
         if (page.size() == PAGE_ROWS) {
             flush();
         }

@@ -4,6 +4,7 @@ import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Page;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
@@ -12,6 +13,7 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.RenderPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A page of the ledger of credits, as the control shard gave it. */
@@ -28,6 +30,17 @@ public record CreditPage(
                 node,
                 new CreditRequests.ListEntries(
                         caller.name(), advertiserId, period, numberOf(page.cursor()), page.limit()));
+    }
+
+    /** Gives each entry from the request's page to the last, in order. */
+    static CompletableFuture<Done> forEach(
+            NodeServices node, CreditRequests.ListEntries request, Consumer<CreditEntry> into) {
+        return read(node, request).thenCompose(page -> {
+            page.entries().forEach(into);
+            return page.nextCursor() == null
+                    ? CompletableFuture.completedFuture(Done.DONE)
+                    : forEach(node, request.after(numberOf(page.nextCursor())), into);
+        });
     }
 
     /** It completes off the network threads. */

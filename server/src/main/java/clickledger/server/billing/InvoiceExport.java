@@ -11,6 +11,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Csv;
+import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Download;
 import clickledger.server.http.Id;
 import clickledger.server.http.Json;
@@ -290,8 +291,8 @@ final class InvoiceExport {
 
     private byte[] render(List<String> columns, List<List<@Nullable Object>> page) {
         if (format == Format.CSV) {
-            return Csv.rows(
-                    page.stream().map(row -> row.subList(0, columns.size())).toList());
+            return Csv.guardedRows(
+                    page.stream().map(row -> CsvGuard.guardedRow(columns, row)).toList());
         }
         return Json.writeLines(page.stream().map(row -> fields(columns, row)).toList());
     }

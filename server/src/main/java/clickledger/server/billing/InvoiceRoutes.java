@@ -77,8 +77,10 @@ public final class InvoiceRoutes {
         }
     }
 
+    /** {@code changesUrl} leads to what has changed in its day since, so that the invoice itself never changes. */
     record InvoiceWithLines(
             @JsonUnwrapped Invoice invoice,
+            String changesUrl,
             List<Line> lines,
             List<CreditRoutes.CreditLine> credits,
             @Nullable String nextCursor) {}
@@ -150,6 +152,7 @@ public final class InvoiceRoutes {
     private InvoiceWithLines view(Caller caller, Seal seal, InvoiceReads.InvoiceWithLines found, CreditPage credits) {
         return new InvoiceWithLines(
                 Invoice.of(found.invoice(), seal),
+                AfterSealRoute.pathOf(found.invoice().advertiserId(), seal.period()),
                 found.lines().stream().map(Line::of).toList(),
                 CreditRoutes.CreditLine.all(credits.entries(), node.spec().calendar(), caller),
                 credits.nextCursor() == null

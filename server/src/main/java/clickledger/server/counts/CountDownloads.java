@@ -3,6 +3,7 @@ package clickledger.server.counts;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.TimeRange;
 import clickledger.server.http.Call;
 import clickledger.server.http.Csv;
 import clickledger.server.http.Download;
@@ -10,9 +11,10 @@ import clickledger.server.http.Money;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
+import clickledger.server.http.Values;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,50 +38,67 @@ public final class CountDownloads {
                         .query(LedgerQueries.STEP)
                         .to(Csv.CONTENT_TYPE, call -> counts(call, null)),
                 LedgerQueries.dashboard("/v1/advertisers/{advertiser}/ads.csv", "An advertiser's ads by cost, as CSV")
-                        .to(Csv.CONTENT_TYPE, this::ads));
+                        .query(LedgerQueries.AD_STEP)
+                        .to(Csv.CONTENT_TYPE, call -> LedgerQueries.hasStep(call) ? adSteps(call) : topAds(call)));
     }
 
     private CompletableFuture<Reply> counts(Call call, @Nullable Long adId) {
-        long advertiserId = call.id("advertiser");
+        AskedRange asked = LedgerQueries.range(node, call);
         return new Download()
                 .add(() -> header("start"))
                 .add(
-                        cursor -> node.forCall(call)
-                                .askLedger(advertiserId, LedgerQueries.counts(call, adId, new Page(PAGE_ROWS, cursor))),
+                        cursor -> LedgerQueries.counts(node, call, asked, adId, new Page(PAGE_ROWS, cursor)),
                         CountReads.Counts::nextCursor,
                         page -> Csv.rows(page.windows().stream()
-                                .map(window -> row(inBillingZone(window.startMs()), window.total(), page.watermarkMs()))
+                                .map(window ->
+                                        row(window.total(), page.watermarkMs(), asked.withOffset(window.startMs())))
                                 .toList()))
-                .attachment(Csv.CONTENT_TYPE, "counts-" + advertiserId + (adId == null ? "" : "-" + adId) + ".csv");
+                .attachment(
+                        Csv.CONTENT_TYPE,
+                        "counts-" + call.id("advertiser") + (adId == null ? "" : "-" + adId) + ".csv");
     }
 
-    private CompletableFuture<Reply> ads(Call call) {
-        long advertiserId = call.id("advertiser");
+    private CompletableFuture<Reply> topAds(Call call) {
+        TimeRange range = LedgerQueries.range(node, call).range();
         return new Download()
                 .add(() -> header("ad_id"))
                 .add(
-                        cursor -> LedgerQueries.topAds(node, call, new Page(PAGE_ROWS, cursor)),
+                        cursor -> LedgerQueries.topAds(node, call, range, new Page(PAGE_ROWS, cursor)),
                         CountReads.TopAds::nextCursor,
                         page -> Csv.rows(page.ads().stream()
-                                .map(ad -> row(ad.adId(), ad.total(), page.watermarkMs()))
+                                .map(ad -> row(ad.total(), page.watermarkMs(), ad.adId()))
                                 .toList()))
-                .attachment(Csv.CONTENT_TYPE, "ads-" + advertiserId + ".csv");
+                .attachment(Csv.CONTENT_TYPE, "ads-" + call.id("advertiser") + ".csv");
     }
 
-    /** In UTC, a day that begins east of Greenwich would read as the day before. */
-    private String inBillingZone(long timeMs) {
-        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.ofEpochMilli(timeMs)
-                .atOffset(ZoneOffset.ofTotalSeconds(node.spec().calendar().offsetMs(timeMs) / 1000)));
+    private CompletableFuture<Reply> adSteps(Call call) {
+        AskedRange asked = LedgerQueries.range(node, call);
+        String name = "ads-" + call.id("advertiser") + "-by-" + Values.nameOf(LedgerQueries.step(call));
+        return new Download()
+                .add(() -> header("start", "ad_id"))
+                .add(
+                        cursor -> LedgerQueries.adSteps(node, call, asked, new Page(PAGE_ROWS, cursor)),
+                        CountReads.AdSteps::nextCursor,
+                        page -> Csv.rows(page.ads().stream()
+                                .map(step -> row(
+                                        step.ad().total(),
+                                        page.watermarkMs(),
+                                        asked.withOffset(step.startMs()),
+                                        step.ad().adId()))
+                                .toList()))
+                .attachment(Csv.CONTENT_TYPE, name + ".csv");
     }
 
-    private static byte[] header(String key) {
-        return Csv.rows(List.of(
-                List.of(key, "gross_clicks", "voided", "clicks", "cost_micros", "cost", "currency", "watermark")));
+    private static byte[] header(String... keys) {
+        List<String> names = new ArrayList<>(List.of(keys));
+        Collections.addAll(names, "gross_clicks", "voided", "clicks", "cost_micros", "cost", "currency", "watermark");
+        return Csv.rows(List.of(names));
     }
 
-    private List<Object> row(Object key, Amounts total, long watermarkMs) {
-        return List.of(
-                key,
+    private List<Object> row(Amounts total, long watermarkMs, Object... keys) {
+        List<Object> row = new ArrayList<>(List.of(keys));
+        Collections.addAll(
+                row,
                 total.clicks() + total.voided(),
                 total.voided(),
                 total.clicks(),
@@ -87,5 +106,6 @@ public final class CountDownloads {
                 Money.ofMicros(total.costMicros()),
                 node.spec().currency(),
                 Instant.ofEpochMilli(watermarkMs));
+        return row;
     }
 }

@@ -8,6 +8,7 @@ import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,16 @@ public final class CountRoutes {
             @Nullable String nextCursor) {}
 
     /**
-     * One minute, hour or day.
+     * One minute, hour, day or month.
      *
+     * @param date on which a day or month begins in the zone
      * @param revision only for one ad
      * @param revised whether anything but clicks that were on time has changed it
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Window(
             Instant start,
+            @Nullable LocalDate date,
             long clicks,
             long voided,
             BigInteger costMicros,
@@ -38,9 +41,10 @@ public final class CountRoutes {
             Instant watermark,
             boolean revised) {
 
-        static Window of(CountReads.Window window, boolean ofOneAd) {
+        static Window of(CountReads.Window window, @Nullable LocalDate date, boolean ofOneAd) {
             return new Window(
                     Instant.ofEpochMilli(window.startMs()),
+                    date,
                     window.total().clicks(),
                     window.total().voided(),
                     window.total().costMicros(),
@@ -52,9 +56,19 @@ public final class CountRoutes {
 
     record Ads(Instant watermark, List<Ad> ads, @Nullable String nextCursor) {}
 
-    record Ad(Id adId, long clicks, long voided, BigInteger costMicros) {
-        static Ad of(CountReads.AdTotal ad) {
+    /** {@code start} and {@code date} are a {@link Window}'s, and are there only if a step was asked for. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Ad(
+            @Nullable Instant start,
+            @Nullable LocalDate date,
+            Id adId,
+            long clicks,
+            long voided,
+            BigInteger costMicros) {
+        static Ad of(@Nullable Instant start, @Nullable LocalDate date, CountReads.AdTotal ad) {
             return new Ad(
+                    start,
+                    date,
                     new Id(ad.adId()),
                     ad.total().clicks(),
                     ad.total().voided(),
@@ -68,16 +82,21 @@ public final class CountRoutes {
 
     public List<Route> routes() {
         return List.of(
-                dashboard("/v1/advertisers/{advertiser}/ads/{ad}/counts", "One ad's counts over time")
-                        .query(LedgerQueries.STEP)
-                        .atMostRows(LedgerQueries::mostWindows)
+                overTime("/v1/advertisers/{advertiser}/ads/{ad}/counts", "One ad's counts over time")
                         .json(Counts.class, call -> counts(call, call.id("ad"))),
-                dashboard("/v1/advertisers/{advertiser}/counts", "An advertiser's counts over time")
-                        .query(LedgerQueries.STEP)
-                        .atMostRows(LedgerQueries::mostWindows)
+                overTime("/v1/advertisers/{advertiser}/counts", "An advertiser's counts over time")
                         .json(Counts.class, call -> counts(call, null)),
-                dashboard("/v1/advertisers/{advertiser}/ads", "An advertiser's ads, highest cost first")
-                        .json(Ads.class, this::ads));
+                dashboard(
+                                "/v1/advertisers/{advertiser}/ads",
+                                "An advertiser's ads, highest cost first, or step by step")
+                        .query(LedgerQueries.AD_STEP)
+                        .json(Ads.class, call -> LedgerQueries.hasStep(call) ? adSteps(call) : topAds(call)));
+    }
+
+    private Route.Builder overTime(String path, String summary) {
+        return dashboard(path, summary)
+                .query(LedgerQueries.STEP)
+                .atMostRows(call -> LedgerQueries.mostWindows(node, call));
     }
 
     private static Route.Builder dashboard(String path, String summary) {
@@ -85,27 +104,46 @@ public final class CountRoutes {
     }
 
     private CompletableFuture<Counts> counts(Call call, @Nullable Long adId) {
-        long advertiserId = call.id("advertiser");
-        CountReads.ReadCounts read = LedgerQueries.counts(call, adId, LedgerQueries.page(call));
-        return node.forCall(call)
-                .askLedger(advertiserId, read)
+        AskedRange asked = LedgerQueries.range(node, call);
+        CountReads.Step step = LedgerQueries.step(call);
+        return LedgerQueries.counts(node, call, asked, adId, LedgerQueries.page(call))
                 .thenCompose(counts -> LedgerQueries.view(
                         counts.windows(),
                         () -> new Counts(
                                 Instant.ofEpochMilli(counts.watermarkMs()),
                                 counts.windows().stream()
-                                        .map(window -> Window.of(window, adId != null))
+                                        .map(window ->
+                                                Window.of(window, asked.dateOf(window.startMs(), step), adId != null))
                                         .toList(),
                                 counts.nextCursor())));
     }
 
-    private CompletableFuture<Ads> ads(Call call) {
-        return LedgerQueries.topAds(node, call, LedgerQueries.page(call))
+    private CompletableFuture<Ads> topAds(Call call) {
+        return LedgerQueries.topAds(node, call, LedgerQueries.range(node, call).range(), LedgerQueries.page(call))
                 .thenCompose(top -> LedgerQueries.view(
                         top.ads(),
                         () -> new Ads(
                                 Instant.ofEpochMilli(top.watermarkMs()),
-                                top.ads().stream().map(Ad::of).toList(),
+                                top.ads().stream()
+                                        .map(ad -> Ad.of(null, null, ad))
+                                        .toList(),
                                 top.nextCursor())));
+    }
+
+    private CompletableFuture<Ads> adSteps(Call call) {
+        AskedRange asked = LedgerQueries.range(node, call);
+        CountReads.Step step = LedgerQueries.step(call);
+        return LedgerQueries.adSteps(node, call, asked, LedgerQueries.page(call))
+                .thenCompose(page -> LedgerQueries.view(
+                        page.ads(),
+                        () -> new Ads(
+                                Instant.ofEpochMilli(page.watermarkMs()),
+                                page.ads().stream()
+                                        .map(row -> Ad.of(
+                                                Instant.ofEpochMilli(row.startMs()),
+                                                asked.dateOf(row.startMs(), step),
+                                                row.ad()))
+                                        .toList(),
+                                page.nextCursor())));
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.server.counts;
 
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
@@ -10,8 +11,8 @@ import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
+import clickledger.server.http.Values;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -19,11 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The query parameters that reads of ledger shards share. */
 public final class LedgerQueries {
-    public static final Parameter FROM = Parameter.required("from", "Windows that start at or after this time.");
-    public static final Parameter TO = Parameter.required("to", "Windows that start before this time.");
-
-    public static final Parameter STEP =
-            Parameter.optional("step", "minute (the default), hour or day. Hours and days begin in the billing zone.");
+    static final Parameter STEP = Parameter.optional("step", "minute (the default), hour, day or month.");
+    static final Parameter AD_STEP = Parameter.optional(
+            "step", "hour, day or month: a row for each ad in each of them, in order of time and then of ad.");
     public static final Parameter AS_OF =
             Parameter.optional("as_of", "Show the figures as they stood at this earlier watermark.");
 
@@ -36,47 +35,76 @@ public final class LedgerQueries {
     public static Route.Builder dashboard(String path, String summary) {
         return Route.get(path, summary)
                 .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                .query(FROM, TO, AS_OF);
+                .query(AskedRange.FROM, AskedRange.TO, AskedRange.ZONE, AS_OF);
     }
 
-    public static CountReads.ReadCounts counts(Call call, @Nullable Long adId, Page page) {
-        return new CountReads.ReadCounts(
-                call.id("advertiser"), adId, range(call), step(call), call.optionalTimeMs(AS_OF.name()), page);
+    public static AskedRange range(NodeServices node, Call call) {
+        return AskedRange.of(call, node.spec().calendar());
     }
 
-    /** Where the clocks change, an hour or a day is shorter than usual. */
-    static long mostWindows(Call call) {
-        TimeRange range = range(call);
+    static CompletableFuture<CountReads.Counts> counts(
+            NodeServices node, Call call, AskedRange asked, @Nullable Long adId, Page page) {
+        long advertiserId = call.id("advertiser");
+        CountReads.Step step = step(call);
+        if (step == CountReads.Step.MONTH || !asked.isBillingZone()) {
+            requireUpgrade(node, "counts can't be read by month or in another zone");
+        }
+        return node.forCall(call)
+                .askLedger(
+                        advertiserId,
+                        new CountReads.ReadCounts(
+                                advertiserId,
+                                adId,
+                                asked.range(),
+                                step,
+                                call.optionalTimeMs(AS_OF.name()),
+                                page,
+                                asked.otherZone()));
+    }
+
+    /** Where the clocks change, a step is shorter than usual. */
+    static long mostWindows(NodeServices node, Call call) {
+        TimeRange range = range(node, call).range();
         long shortestMs = TimeUnit.MINUTES.toMillis(
                 switch (step(call)) {
                     case MINUTE -> 1;
                     case HOUR -> 30;
                     case DAY -> 12 * 60;
+                    case MONTH -> 26 * 24 * 60;
                 });
         return range.toMs() / shortestMs - range.fromMs() / shortestMs + 2;
     }
 
     /** Asks again for as long as the ads are being ranked and the client waits. */
-    static CompletableFuture<CountReads.TopAds> topAds(NodeServices node, Call call, Page page) {
+    static CompletableFuture<CountReads.TopAds> topAds(NodeServices node, Call call, TimeRange range, Page page) {
         long advertiserId = call.id("advertiser");
         return node.forCall(call)
                 .askLedger(
                         advertiserId,
-                        new CountReads.ReadTopAds(advertiserId, range(call), call.optionalTimeMs(AS_OF.name()), page))
+                        new CountReads.ReadTopAds(advertiserId, range, call.optionalTimeMs(AS_OF.name()), page))
                 .thenCompose(top -> top.isUnfinished()
-                        ? topAds(node, call, new Page(page.limit(), top.nextCursor()))
+                        ? topAds(node, call, range, new Page(page.limit(), top.nextCursor()))
                         : CompletableFuture.completedFuture(top));
     }
 
-    public static TimeRange range(Call call) {
-        return range(call.timeMs(FROM.name()), call.timeMs(TO.name()));
-    }
-
-    /** An end that is not given is open. */
-    public static TimeRange optionalRange(Call call) {
-        return range(
-                Objects.requireNonNullElse(call.optionalTimeMs(FROM.name()), TimeRange.ALL.fromMs()),
-                Objects.requireNonNullElse(call.optionalTimeMs(TO.name()), TimeRange.ALL.toMs()));
+    static CompletableFuture<CountReads.AdSteps> adSteps(NodeServices node, Call call, AskedRange asked, Page page) {
+        long advertiserId = call.id("advertiser");
+        CountReads.Step step = step(call);
+        if (step == CountReads.Step.MINUTE) {
+            throw Problem.invalid(
+                    "ads are listed by hour, day or month; for minutes, read one ad's counts, or the ledger");
+        }
+        requireUpgrade(node, "ads can't be listed by " + Values.nameOf(step));
+        return node.forCall(call)
+                .askLedger(
+                        advertiserId,
+                        new CountReads.ReadAdSteps(
+                                advertiserId,
+                                asked.range(),
+                                step,
+                                call.optionalTimeMs(AS_OF.name()),
+                                page,
+                                asked.otherZone()));
     }
 
     /** The ledger shards make and check their own cursors. */
@@ -94,14 +122,17 @@ public final class LedgerQueries {
                 : CompletableFuture.completedFuture(view.get());
     }
 
-    private static CountReads.Step step(Call call) {
+    static boolean hasStep(Call call) {
+        return call.optionalText(STEP.name()) != null;
+    }
+
+    static CountReads.Step step(Call call) {
         return call.choice(STEP.name(), CountReads.Step.MINUTE);
     }
 
-    private static TimeRange range(long fromMs, long toMs) {
-        if (fromMs > toMs) {
-            throw Problem.invalid("from is after to");
+    private static void requireUpgrade(NodeServices node, String refusal) {
+        if (!node.allows(FormatGate.CALENDAR_READS)) {
+            throw Problem.conflict(refusal + " until the upgrade is finished");
         }
-        return new TimeRange(fromMs, toMs);
     }
 }

@@ -72,8 +72,8 @@ public final class LedgerRoutes {
                 .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
                 .query(
                         Parameter.optional("ad_id", "Only this ad."),
-                        LedgerQueries.FROM.asOptional(),
-                        LedgerQueries.TO.asOptional(),
+                        AskedRange.FROM.asOptional(),
+                        AskedRange.TO.asOptional(),
                         Parameter.optional("period", "Only entries that are billed to this period."))
                 .paged()
                 .json(Ledger.class, this::ledger));
@@ -84,7 +84,7 @@ public final class LedgerRoutes {
         EntryReads.ReadEntries read = new EntryReads.ReadEntries(
                 advertiserId,
                 call.optionalId("ad_id"),
-                LedgerQueries.optionalRange(call),
+                AskedRange.optional(call, node.spec().calendar()),
                 call.optionalPeriod("period"),
                 LedgerQueries.page(call));
         return node.forCall(call)

@@ -96,11 +96,6 @@ public record Cause(
                 verdict == null ? null : verdict.reason(),
                 verdict == null ? null : verdict.author(),
                 verdict == null ? null : verdict.publicReason());
-        for (int column = 0; column < row.size(); column++) {
-            if (row.get(column) instanceof String text) {
-                row.set(column, CsvGuard.guarded(COLUMNS.get(column), text));
-            }
-        }
-        return row;
+        return CsvGuard.guardedRow(COLUMNS, row);
     }
 }

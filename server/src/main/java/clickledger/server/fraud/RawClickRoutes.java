@@ -128,7 +128,7 @@ public final class RawClickRoutes {
     private CompletableFuture<RawClicks> clicks(Call call) {
         long advertiserId = call.id("advertiser");
         call.caller().requireAdvertiser(advertiserId);
-        TimeRange range = LedgerQueries.range(call);
+        TimeRange range = LedgerQueries.range(node, call).range();
         ClickFilter filter =
                 new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
         return node.byMap(map -> fill(call, map, new Page(call), filter, LogCursor.of(call, map), SEARCHES_A_PAGE));

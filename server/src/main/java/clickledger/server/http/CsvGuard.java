@@ -1,10 +1,13 @@
 package clickledger.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The apostrophe that marks a CSV value as meant exactly so. It stands only before text that a spreadsheet would run, or
- * that {@code import} and {@code void} would change or refuse. Before any other text it belongs to the value, so each
+ * that the commands which read files would change or refuse. Before any other text it belongs to the value, so each
  * text has one spelling and each spelling one text.
  */
 public final class CsvGuard {
@@ -14,7 +17,16 @@ public final class CsvGuard {
 
     /** The value of a field, as it must be written to be read back unchanged. */
     public static String guarded(String field, String text) {
-        return needsGuard(field.equals("click_id"), text) ? "'" + text : text;
+        return needsGuard(field.equals("click_id") || field.equals("credit_id"), text) ? "'" + text : text;
+    }
+
+    /** A row whose texts are all {@link #guarded}, for {@link Csv#guardedRows}. */
+    public static List<@Nullable Object> guardedRow(List<String> fields, List<? extends @Nullable Object> row) {
+        List<@Nullable Object> guarded = new ArrayList<>();
+        for (int column = 0; column < fields.size(); column++) {
+            guarded.add(row.get(column) instanceof String text ? guarded(fields.get(column), text) : row.get(column));
+        }
+        return guarded;
     }
 
     public static boolean isGuarded(boolean clickId, String written) {

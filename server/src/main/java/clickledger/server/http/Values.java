@@ -7,6 +7,8 @@ import com.ethlo.time.MutableDateTimeBuffer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -28,6 +30,7 @@ public final class Values {
 
     private static final Pattern OFFSET_WITHOUT_COLON = Pattern.compile(":\\d\\d(\\.\\d+)?[+-]\\d\\d(\\d\\d)?$");
     private static final Pattern PAST_NANOSECONDS = Pattern.compile("(:\\d\\d\\.\\d{9})\\d+");
+    private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final int MAX_QUOTED_CHARS = 48;
     private static final long NOT_DIGITS = -1;
     private static final long OVERFLOW = -2;
@@ -145,6 +148,26 @@ public final class Values {
             return Math.toIntExact(LocalDate.parse(text).toEpochDay());
         } catch (DateTimeException | ArithmeticException e) {
             throw Problem.invalid(field + " must be a date such as 2027-01-05, not " + quote(text));
+        }
+    }
+
+    /** Whether it has the form of a date with no time of day. */
+    public static boolean isDate(String text) {
+        return DATE.matcher(text).matches();
+    }
+
+    /** A zone's name, or an offset. A plus sign that a client didn't escape arrives as a space. */
+    public static ZoneId zone(String field, String text) {
+        try {
+            ZoneId zone = ZoneId.of(text.replace(' ', '+'));
+            if (zone.normalized() instanceof ZoneOffset offset && offset.getTotalSeconds() % 60 != 0) {
+                throw Problem.invalid(
+                        field + " " + quote(text) + " has seconds, but clicks are counted by whole minutes");
+            }
+            return zone;
+        } catch (DateTimeException e) {
+            throw Problem.invalid(
+                    field + " must be a name such as Asia/Tokyo, or an offset such as +09:00, not " + quote(text));
         }
     }
 

@@ -5,15 +5,86 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.TimeRange;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CountRoutesTest {
     private static final int CHARTS = 300;
+    private static final String DAY = "from=2027-01-05&to=2027-01-06";
+
+    @Test
+    void aDateBeginsInTheAskedZoneAndWhatCantBeCountedIsRefused() {
+        try (FakeCluster cluster = new FakeCluster()) {
+            cluster.on(CountReads.ReadCounts.class, (_, _) -> new CountReads.Counts(NOW_MS, List.of(), null));
+
+            assertThat(List.of("UTC", "America/New_York", "America/Havana", "+05:45", "%2B05:45"))
+                    .map(zone -> rangeOf(cluster, "from=2027-03-14&to=2027-03-15&zone=" + zone))
+                    .containsExactly(
+                            "2027-03-14T00:00:00Z PT24H",
+                            "2027-03-14T05:00:00Z PT23H",
+                            "2027-03-14T05:00:00Z PT23H",
+                            "2027-03-13T18:15:00Z PT24H",
+                            "2027-03-13T18:15:00Z PT24H");
+            assertThat(rangeOf(cluster, "from=0000-01-01&to=9999-12-31&zone=Europe/Berlin&step=month"))
+                    .isNotEmpty();
+            assertThat(cluster.asked(CountReads.ReadCounts.class)
+                            .getLast()
+                            .zone()
+                            .offsets())
+                    .hasSizeLessThan(210);
+            Map.of(
+                            "counts?" + DAY + "&zone=Mars/Olympus",
+                            "a name such as Asia/Tokyo",
+                            "counts.csv?" + DAY + "&zone=-01:00:30",
+                            "whole minutes",
+                            "counts?from=2027-02-30&to=2027-03-01",
+                            "must be a date",
+                            "ads?from=2027-01-05&to=2027-01-05",
+                            "give the next date",
+                            "ads.csv?" + DAY + "&step=minute",
+                            "by hour, day or month")
+                    .forEach((query, cause) -> assertRefused(cluster, "/v1/advertisers/1/" + query, 400, cause));
+        }
+    }
+
+    @Test
+    void untilAnUpgradeIsFinishedOnlyDatesAreNew() {
+        try (FakeCluster cluster = new FakeCluster()) {
+            cluster.upgraded = false;
+            cluster.on(CountReads.ReadCounts.class, (_, _) -> new CountReads.Counts(NOW_MS, List.of(), null));
+
+            assertThat(rangeOf(cluster, DAY + "&zone=Z")).isEqualTo("2027-01-05T00:00:00Z PT24H");
+            for (String path : List.of(
+                    "advertisers/1/counts?step=month&" + DAY,
+                    "advertisers/1/counts.csv?zone=Asia/Tokyo&" + DAY,
+                    "advertisers/1/ads?step=day&" + DAY,
+                    "advertisers/1/periods/2027-01-05/changes",
+                    "periods/2027-01-05/running")) {
+                assertRefused(cluster, "/v1/" + path, 409, "until the upgrade is finished");
+            }
+        }
+    }
+
+    private static String rangeOf(FakeCluster cluster, String query) {
+        assertThat(cluster.client().get("/v1/advertisers/1/counts?" + query).status())
+                .isEqualTo(200);
+        TimeRange range = cluster.asked(CountReads.ReadCounts.class).getLast().range();
+        return Instant.ofEpochMilli(range.fromMs()) + " " + Duration.ofMillis(range.toMs() - range.fromMs());
+    }
+
+    private static void assertRefused(FakeCluster cluster, String path, int status, String cause) {
+        TestClient.Answer answer = cluster.client().get(path);
+        assertThat(answer.status()).as(path).isEqualTo(status);
+        assertThat(answer.detail()).contains(cause);
+    }
 
     @Test
     void hundredsOfOneTokensChartsAreUnderWayAtOnce() {

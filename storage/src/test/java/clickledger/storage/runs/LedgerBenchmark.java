@@ -11,10 +11,12 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.PeriodReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.storage.disk.DiskFileStore;
@@ -22,13 +24,15 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /**
  * Times one ledger replica on one thread and a real disk: {@code LedgerBenchmark DIRECTORY write}, or {@code DIRECTORY
- * read ROWS_PER_PUBLISH} for reads over a day of history, or {@code DIRECTORY spend PUBLISHES} for a day's spend.
+ * read ROWS_PER_PUBLISH} for reads over a day of history, or {@code DIRECTORY spend PUBLISHES} for a day's spend,
+ * or {@code DIRECTORY reports TRAFFIC DAYS ROWS_A_DAY} for running totals, months and ads by day.
  * Its traffic is one shard's third of Lanternfield's.
  */
 public final class LedgerBenchmark {
@@ -47,6 +51,7 @@ public final class LedgerBenchmark {
     private long shardCpuNs;
     private int shifts;
     private int pages;
+    private boolean keepsTime;
 
     private enum Traffic {
         SKEWED,
@@ -69,6 +74,9 @@ public final class LedgerBenchmark {
             for (Traffic traffic : Traffic.values()) {
                 new LedgerBenchmark(files).write(traffic, 32, 900_000, 1000);
             }
+        } else if (args[1].equals("reports")) {
+            new LedgerBenchmark(files)
+                    .reports(Traffic.valueOf(args[2]), Integer.parseInt(args[3]), Integer.parseInt(args[4]));
         } else if (args[1].equals("spend")) {
             new LedgerBenchmark(files).spend(Integer.parseInt(args[2]));
         } else {
@@ -107,6 +115,9 @@ public final class LedgerBenchmark {
             appendRow(rows, traffic, uncut);
         }
         long throughMs = shard.spec().createdAtMs() + batches / 2 + (publish ? 1 : 0);
+        if (keepsTime) {
+            throughMs = Math.max(shard.status().watermarkMs() + (publish ? 1 : 0), publish ? nowMs : 0);
+        }
         DeltaBatch batch = new DeltaBatch(++batches, throughMs, 0, rows.toArray());
         long beforeNs = cpuNs();
         shard.deliver(0, batch);
@@ -206,6 +217,65 @@ public final class LedgerBenchmark {
         }
     }
 
+    /** All days but the last are closed. */
+    private void reports(Traffic traffic, int days, int rowsADay) {
+        keepsTime = true;
+        write(traffic, 288 * days, rowsADay / 288, 300_000);
+        int last = shard.spec().firstPeriod() + days - 1;
+        timeWork(
+                "running total, day before open",
+                3,
+                () -> shard.tally(last, 10, () -> {}).billed());
+        for (int period = shard.spec().firstPeriod(); period < last; period++) {
+            shard.call(new Sealing.ClosePeriod(period, 0));
+        }
+        timeWork("running total", 3, () -> shard.tally(last, 10, () -> {}).billed());
+        BillingCalendar nepal = shard.spec().calendar().inZone(ZoneId.of("Asia/Kathmandu"), 0, nowMs);
+        for (long advertiserId : new long[] {advertiserOf(5000), advertiserOf(1), WIDE}) {
+            System.out.println("advertiser " + advertiserId);
+            timeWork(
+                    "  counts by month",
+                    21,
+                    () -> shard.call(new ReadCounts(
+                                    advertiserId, null, TimeRange.ALL, Step.MONTH, null, unseenPage(), nepal))
+                            .windows()
+                            .size());
+            for (BillingCalendar zone : Arrays.asList(null, nepal)) {
+                timeWork(
+                        "  a page of ads by day" + (zone == null ? "" : ", +05:45"),
+                        21,
+                        () -> shard.call(new CountReads.ReadAdSteps(
+                                        advertiserId, TimeRange.ALL, Step.DAY, null, Page.first(10_000), zone))
+                                .ads()
+                                .size());
+            }
+            time("  changes after the seal", 21, () -> {
+                send(traffic, 0, true);
+                return new PeriodReads.ReadLaterChanges(advertiserId, null, last - 1);
+            });
+        }
+        shard.deliver(0, new DeltaBatch(++batches, shard.spec().calendar().cutMs(last), 0, new byte[0]));
+        timeWork(
+                "the close, to compare",
+                1,
+                () -> shard.call(new Sealing.ClosePeriod(last, 0)).total());
+        timeWork(
+                "running total, both closed",
+                3,
+                () -> shard.tally(last, 10, () -> {}).billed());
+    }
+
+    private static void timeWork(String name, int repeats, Supplier<Object> work) {
+        long[] tookNs = new long[repeats];
+        Object result = null;
+        for (int i = 0; i < repeats; i++) {
+            long beforeNs = cpuNs();
+            result = work.get();
+            tookNs[i] = cpuNs() - beforeNs;
+        }
+        report(name, tookNs, "; " + result);
+    }
+
     private SpendReads.Place followSpend(String name, SpendReads.Place from) {
         long beforeNs = cpuNs();
         SpendReads.Place place = from;
@@ -263,10 +333,15 @@ public final class LedgerBenchmark {
             shard.await(shard.replica().handle(request));
             tookNs[i] = cpuNs() - beforeNs;
         }
+        report(name, tookNs, "");
+    }
+
+    private static void report(String name, long[] tookNs, String result) {
+        int repeats = tookNs.length;
         Arrays.sort(tookNs);
         System.out.printf(
-                "%-36s CPU ms: median %9.3f, p99 %9.3f%n",
-                name, tookNs[repeats / 2] / 1e6, tookNs[repeats * 99 / 100] / 1e6);
+                "%-36s CPU ms: median %9.3f, p99 %9.3f%s%n",
+                name, tookNs[repeats / 2] / 1e6, tookNs[repeats * 99 / 100] / 1e6, result);
     }
 
     private static long cpuNs() {

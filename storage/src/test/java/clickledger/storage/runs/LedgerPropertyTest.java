@@ -17,6 +17,7 @@ import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.model.ClusterSpec;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +82,9 @@ class LedgerPropertyTest {
                 seal(seed % 2 == 0);
             }
             checkReads();
+            if (step % 10 == 9) {
+                checkReports(new Random(seed * STEPS + step));
+            }
             readFeed(1 + random.nextInt(200));
             days.forEach(day -> day.follow(paging.nextInt(paging.nextInt(10) == 0 ? 500 : 8), 1 + paging.nextInt(9)));
         }
@@ -176,6 +180,20 @@ class LedgerPropertyTest {
         checks.topAds(asOfMs);
         checkEarlierWatermarks();
         checks.entries(adId, random.nextBoolean() ? null : openPeriod - random.nextInt(2));
+    }
+
+    private void checkReports(Random choices) {
+        BillingChecks billing = new BillingChecks(shard, model);
+        for (int period = Math.max(shard.spec().firstPeriod(), openPeriod - 1); period <= openPeriod + 1; period++) {
+            billing.tally(period, 1 + choices.nextInt(3), () -> {});
+            billing.laterChanges(17, choices.nextBoolean() ? null : 4211L, period - 1);
+        }
+        TimeRange range = new TimeRange(nowMs - choices.nextLong(200_000_000), nowMs - choices.nextLong(10_000_000));
+        ReadChecks checks = new ReadChecks(shard, model, 17, range, 3 + choices.nextInt(50));
+        CountReads.Step step = List.of(CountReads.Step.values()).get(1 + choices.nextInt(3));
+        ZoneId zone = ZoneId.of(ZONES[choices.nextInt(ZONES.length)]);
+        checks.counts(null, step, null, zone);
+        checks.adSteps(step, watermarkMs - choices.nextInt(2) * choices.nextLong(50_000_000), zone);
     }
 
     /** Also those that moved with no publish. */

@@ -7,6 +7,8 @@ import clickledger.core.io.Wire;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.PeriodReads;
+import clickledger.core.ledger.TallySum;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.ledger.store.RunStore;
@@ -95,6 +97,18 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
 
     long deliver(int source, DeltaBatch... batches) {
         return call(new DeliverBatches(source, List.of(batches))).number();
+    }
+
+    PeriodReads.Tally tally(int period, int top, Runnable betweenSteps) {
+        TallySum sum = new TallySum(top);
+        for (PeriodReads.Progress from = null; ; betweenSteps.run()) {
+            PeriodReads.Tally step = call(new PeriodReads.TallyPeriod(period, top, from));
+            sum.add(step);
+            from = step.next();
+            if (from == null) {
+                return sum.tally(step.watermarkMs(), null);
+            }
+        }
     }
 
     CountReads.Status status() {

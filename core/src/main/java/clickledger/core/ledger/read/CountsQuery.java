@@ -2,7 +2,6 @@ package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.CountReads.Counts;
 import clickledger.core.ledger.CountReads.ReadCounts;
-import clickledger.core.ledger.CountReads.Step;
 import clickledger.core.ledger.CountReads.Window;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
@@ -13,6 +12,7 @@ import clickledger.core.model.BillingCalendar;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -20,12 +20,11 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts by minute, hour or day. It reads the range a piece at a time, and stops once the page is full. A piece
+ * Counts by minute, hour, day or month. It reads the range a piece at a time, and stops once the page is full. A piece
  * of many runs is left to the caller as {@link #shares}, to run side by side. Otherwise it is for one thread at a time.
  */
 public final class CountsQuery {
     private static final LedgerCursors CURSORS = new LedgerCursors("counts", 1);
-    private static final long HOUR_MS = Row.HOUR_MINUTES * Row.MINUTE_MS;
     private static final int DAY_MINUTES = 24 * Row.HOUR_MINUTES;
 
     /** Pieces double up to this, so that a sparse advertiser's years are few of them. */
@@ -38,8 +37,7 @@ public final class CountsQuery {
     private static final int SHARES = 4;
 
     private final View view;
-    private final BillingCalendar calendar;
-    private final Step step;
+    private final Steps steps;
     private final int limit;
     private final View.Moment moment;
     private final Selection selection;
@@ -62,9 +60,8 @@ public final class CountsQuery {
 
     public CountsQuery(View view, BillingCalendar calendar, ReadCounts request) {
         this.view = view;
-        this.calendar = calendar;
         int resumeMinute = (int) CURSORS.decode(request.page())[0];
-        step = request.step();
+        steps = new Steps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
         limit = request.page().limit();
         moment = view.moment(request.asOfMs());
         selection = Selection.of(request.advertiserId(), request.adId(), request.range(), moment.publish())
@@ -99,10 +96,11 @@ public final class CountsQuery {
             take(new Share(piece, within).call());
         }
         List<Bar> bars = List.copyOf(found.values());
+        // By the next page, late clicks may have come for any minute after the last bar shown.
         page = new Counts(
                 moment.watermarkMs(),
                 bars.stream().limit(limit).map(this::windowOf).toList(),
-                bars.size() > limit ? CURSORS.encode(minuteAfter(bars.get(limit - 1))) : null);
+                bars.size() > limit ? CURSORS.encode(steps.endMinute(bars.get(limit - 1).startMs)) : null);
         return this;
     }
 
@@ -116,10 +114,11 @@ public final class CountsQuery {
 
     /** No piece is too short to fill the page, so a run is seldom sought twice. */
     private Selection nextPiece() {
-        int stepMinutes = switch (step) {
+        int stepMinutes = switch (steps.step()) {
             case MINUTE -> 1;
             case HOUR -> Row.HOUR_MINUTES;
             case DAY -> DAY_MINUTES;
+            case MONTH -> 31 * DAY_MINUTES;
         };
         long minutes = Math.max(pieceMinutes, (limit + 1L - found.size()) * stepMinutes);
         Selection piece = selection.between(fromMinute, (int) Math.min(endMinute, fromMinute + minutes));
@@ -163,14 +162,14 @@ public final class CountsQuery {
         private void add(Row row) {
             Bar bar = latest;
             if (bar == null || row.minute < latestFrom || row.minute >= latestEnd) {
-                long startMs = stepStartMs(row.minute);
+                long startMs = steps.startMs(row.minute);
                 if (bar == null || bar.startMs != startMs) {
                     bar = byStart.computeIfAbsent(startMs, Bar::new);
                 }
                 latest = bar;
                 int hourEnd = (row.hour + 1) * Row.HOUR_MINUTES;
                 latestFrom = row.minute;
-                latestEnd = stepStartMs(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
+                latestEnd = steps.startMs(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
             }
             bar.sum.add(row);
         }
@@ -180,33 +179,5 @@ public final class CountsQuery {
         Sum sum = bar.sum;
         long watermarkMs = view.runOf(sum.publish).watermarkMs(sum.publish);
         return new Window(bar.startMs, sum.amounts(), sum.entries, watermarkMs, sum.reason != Reason.ON_TIME.code());
-    }
-
-    /** Where the next page resumes: by then, late clicks may have come for any minute after the last bar shown. */
-    private int minuteAfter(Bar bar) {
-        int minute = (int) (bar.startMs / Row.MINUTE_MS);
-        while (stepStartMs(minute) <= bar.startMs) {
-            minute++;
-        }
-        return minute;
-    }
-
-    private long stepStartMs(int minute) {
-        long timeMs = minute * Row.MINUTE_MS;
-        return switch (step) {
-            case MINUTE -> timeMs;
-            case HOUR -> hourStartMs(timeMs);
-            case DAY -> calendar.startMs(calendar.periodOf(timeMs));
-        };
-    }
-
-    /** Where the clocks change by part of an hour, the short hour begins at the change. */
-    private long hourStartMs(long timeMs) {
-        long offsetMs = calendar.offsetMs(timeMs);
-        long startMs = timeMs - Math.floorMod(timeMs + offsetMs, HOUR_MS);
-        while ((calendar.offsetMs(startMs) - offsetMs) % HOUR_MS != 0) {
-            startMs += Row.MINUTE_MS;
-        }
-        return startMs;
     }
 }

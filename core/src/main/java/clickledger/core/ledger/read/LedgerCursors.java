@@ -4,6 +4,7 @@ import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Page;
 import clickledger.core.replica.Refusal;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The cursors of one of the ledger's lists, each a few numbers. */
 final class LedgerCursors {
@@ -41,6 +42,15 @@ final class LedgerCursors {
                 .filter(values -> values.length == fields
                         && Arrays.stream(values, 0, unsignedFields).allMatch(value -> value >= 0))
                 .orElseThrow(this::invalid);
+    }
+
+    /** For a list whose cursors begin with the publish and the watermark of its first page. */
+    View.Moment fixedMoment(View view, Page page, @Nullable Long asOfMs) {
+        long[] cursor = decode(page);
+        if (cursor[0] > view.lastPublish()) {
+            throw invalid();
+        }
+        return page.cursor() == null ? view.moment(asOfMs) : new View.Moment(cursor[0], cursor[1]);
     }
 
     Refusal invalid() {

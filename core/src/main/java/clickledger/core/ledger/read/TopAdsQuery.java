@@ -20,11 +20,7 @@ public record TopAdsQuery(Selection selection, long watermarkMs, Rank after, int
 
     public static TopAdsQuery of(View view, ReadTopAds request) {
         long[] cursor = CURSORS.decode(request.page());
-        View.Moment moment =
-                request.page().cursor() == null ? view.moment(request.asOfMs()) : new View.Moment(cursor[0], cursor[1]);
-        if (moment.publish() > view.lastPublish()) {
-            throw CURSORS.invalid();
-        }
+        View.Moment moment = CURSORS.fixedMoment(view, request.page(), request.asOfMs());
         Selection selection = Selection.of(request.advertiserId(), null, request.range(), moment.publish());
         Rank after = request.page().cursor() == null ? Rank.TOP : new Rank(cursor[3], cursor[4], cursor[2]);
         return new TopAdsQuery(

@@ -17,7 +17,7 @@ import java.util.List;
  * @param runPublishes likewise
  * @param heldAds the most ads of one advertiser whose sums a ranking or an invoice holds; more are streamed
  * @param spendAds the most ads whose spend is held, over all days, at about 90 bytes each
- * @param spendStepRows how many entries one read of spend sums, before it lets others in
+ * @param stepRows how many entries one read of spend or of a running total sums, before it lets others in
  */
 public record LedgerLimits(
         long pendingBytes,
@@ -30,7 +30,7 @@ public record LedgerLimits(
         long runPublishes,
         int heldAds,
         int spendAds,
-        int spendStepRows) {
+        int stepRows) {
     private static final long AMPLE_HEAP_BYTES = 2L << 30;
     private static final int HEAP_BYTES_PER_SPEND_AD = 512;
 

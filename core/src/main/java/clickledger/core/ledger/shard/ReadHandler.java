@@ -3,28 +3,37 @@ package clickledger.core.ledger.shard;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.PeriodReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.SpendReads;
+import clickledger.core.ledger.read.AdStepsQuery;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.LaterChangesQuery;
 import clickledger.core.ledger.read.PeriodExport;
 import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.PriorChanges;
+import clickledger.core.ledger.read.TallyStep;
 import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.spend.SpendCache;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
@@ -38,6 +47,7 @@ final class ReadHandler {
     private final FairQueue queries;
     private final Rankings rankings;
     private final SpendCache spend;
+    private final int stepRows;
     private RecentAnswers recent = new RecentAnswers();
 
     /** Present while it leads. */
@@ -48,7 +58,8 @@ final class ReadHandler {
         this.positions = positions;
         this.writer = writer;
         queries = new FairQueue(context.loop(), TURNS);
-        spend = new SpendCache(context.spec().calendar(), limits.spendAds(), limits.spendStepRows());
+        spend = new SpendCache(context.spec().calendar(), limits.spendAds(), limits.stepRows());
+        stepRows = limits.stepRows();
         writer.runSet().onNewView(() -> {
             spend.forgetUnread(context.loop().elapsedMs());
             if (shown != null) {
@@ -62,6 +73,10 @@ final class ReadHandler {
         return switch (request) {
             case CountReads.ReadCounts read -> current().thenCompose(lease -> counts(caller, lease, read));
             case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read));
+            case CountReads.ReadAdSteps read ->
+                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read));
+            case PeriodReads.TallyPeriod read -> tally(caller, read);
+            case PeriodReads.ReadLaterChanges read -> current().thenCompose(lease -> laterChanges(caller, lease, read));
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
@@ -165,6 +180,43 @@ final class ReadHandler {
     private CompletableFuture<SpendReads.Spend> spend(String caller, SpendReads.ReadSpend read) {
         long nowMs = context.loop().elapsedMs();
         return query(caller, view -> spend.read(view, read, nowMs));
+    }
+
+    private CompletableFuture<PeriodReads.LaterChanges> laterChanges(
+            String caller, RunSet.Lease lease, PeriodReads.ReadLaterChanges read) {
+        BillingCalendar calendar = context.spec().calendar();
+        return recent.of(
+                new Query<>(caller, read),
+                () -> lease.read(
+                        work -> queries.query(caller, work), view -> LaterChangesQuery.read(view, calendar, read)),
+                later -> later.changes().size());
+    }
+
+    private CompletableFuture<PeriodReads.Tally> tally(String caller, PeriodReads.TallyPeriod read) {
+        return current()
+                .thenCompose(lease -> lease.withView(view -> {
+                    PeriodReads.Progress from =
+                            Objects.requireNonNullElseGet(read.from(), () -> TallyStep.start(view, lastClosedIn(view)));
+                    if (from.publish() > view.lastPublish() || from.closedThrough() > positions.closedThrough()) {
+                        throw new Refusal(
+                                Refusal.Code.UNAVAILABLE, "a period was reopened while it was being summed; ask again");
+                    }
+                    List<Integer> periods = Stream.of(read.period() - 1, read.period())
+                            .filter(period -> period >= context.spec().firstPeriod() && period <= from.closedThrough())
+                            .toList();
+                    return Futures.each(periods, this::closed).thenCompose(written -> {
+                        Map<Integer, Statement> statements = new HashMap<>();
+                        written.forEach(each -> statements.put(periods.get(statements.size()), each.statement()));
+                        BillingCalendar calendar = context.spec().calendar();
+                        return queries.query(
+                                caller, () -> new TallyStep(view, calendar, read, from, statements).take(stepRows));
+                    });
+                }));
+    }
+
+    /** A period may have been closed since the view was shown, with entries that the view lacks. */
+    private int lastClosedIn(View view) {
+        return Math.min(positions.closedThrough(), context.spec().calendar().firstUncutPeriod(view.watermarkMs()) - 1);
     }
 
     private <T> CompletableFuture<T> query(String caller, Function<View, T> read) {

@@ -90,9 +90,14 @@ public final class AdCursor {
 
     /** The selected figures, from roll-ups where they serve. */
     public static AdCursor over(List<SortedRun> runs, Selection selection) {
+        return over(runs, selection, 0, BUFFERED_ADS);
+    }
+
+    /** The same from an ad on, for a reader that wants about so many. */
+    public static AdCursor over(List<SortedRun> runs, Selection selection, long fromAdId, int wantedAds) {
         AdCursor ads = new AdCursor();
         runs.forEach(run -> ads.addStretches(run, selection, 0, null));
-        return ads.start();
+        return ads.start(fromAdId, wantedAds);
     }
 
     /** The entries that are billed to a period, with each ad's sums kept apart by the part that selects them. */
@@ -103,7 +108,7 @@ public final class AdCursor {
                 ads.addStretches(run, parts.get(part), part, period);
             }
         }
-        return ads.start();
+        return ads.start(0, BUFFERED_ADS);
     }
 
     /** Moves to the next ad and part, if there is one. */
@@ -157,9 +162,10 @@ public final class AdCursor {
         }
     }
 
-    private AdCursor start() {
+    private AdCursor start(long fromAdId, int wantedAds) {
         for (Stretch stretch : stretches) {
-            stretch.buffer = new Row[Math.ceilDiv(BUFFERED_ADS, stretches.size())];
+            stretch.buffer = new Row[Math.min(wantedAds, Math.ceilDiv(BUFFERED_ADS, stretches.size()))];
+            stretch.nextAdId = fromAdId;
             if (stretch.advance()) {
                 next.add(stretch);
             }

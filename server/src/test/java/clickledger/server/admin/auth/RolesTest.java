@@ -34,6 +34,9 @@ class RolesTest {
             GET /v1/clicks: fraud finance operator
             GET /v1/verdicts: fraud finance operator
             POST /v1/verdicts/lookup: fraud finance operator
+            POST /v1/clicks/lookup: fraud finance operator
+            GET /v1/periods/{period}/running: fraud finance operator
+            GET /v1/advertisers/{advertiser}/periods/{period}/changes: advertiser fraud finance operator
             GET /v1/periods: fraud finance backup operator
             GET /v1/periods/{period}: fraud finance operator
             GET /v1/periods/{period}/invoices: finance operator

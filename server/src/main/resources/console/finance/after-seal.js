@@ -1,0 +1,93 @@
+// @ts-check
+// Why a sealed day's dashboard differs from its invoice. Both pages show it.
+import { path } from "../lib/address.js";
+import { get } from "../lib/api.js";
+import { reasonBadge } from "../explain/words.js";
+import { count, inCurrency, money, signedCount } from "../lib/numbers.js";
+import { may } from "../lib/session.js";
+import { invoiceLink, periodLink } from "../ui/links.js";
+import { loaded, wordsOn } from "../ui/loading.js";
+import { badge, card, empty, muted, note } from "../ui/parts.js";
+import { numberColumn, table } from "../ui/table.js";
+
+const REFRESH_MS = 5_000;
+const TITLE = "After the seal";
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} advertiser
+ * @param {string} day a sealed one
+ * @param {string} [ad]
+ */
+export function afterSealCard(signal, advertiser, day, ad) {
+  /** @type {Column<Api.BilledLater>[]} */
+  const billing = [{ title: "Billed to", cell: (change) => periodLink(change.billing_period) }];
+  if (may("finance", "advertiser"))
+    billing.push({ title: "Invoice", cell: (change) => invoiceWords(advertiser, change) });
+
+  /** @param {Api.AfterSeal | string} after */
+  function render(after) {
+    if (typeof after === "string") return card(TITLE, empty(after));
+    const invoice = after.invoice && [" on ", invoiceLink(advertiser, day, `invoice No. ${after.invoice.number}`)];
+    return card(
+      TITLE,
+      note(
+        `The clicks of ${day} were billed`,
+        invoice,
+        " as ",
+        figures(after.invoiced),
+        ".",
+        after.changes.length > 0 && [" With these changes they are now ", figures(after.now), "."],
+      ),
+      table([...changeColumns(), ...billing], after.changes, "No click of this day has changed since."),
+      after.credits.length > 0 && table([...creditColumns(), ...billing], after.credits),
+    );
+  }
+  const changes = path`/v1/advertisers/${advertiser}/periods/${day}/changes`;
+  return loaded(
+    signal,
+    () => wordsOn(409, get(changes, { ad_id: ad }, signal).then(withoutWatermark)),
+    render,
+    () => REFRESH_MS,
+  );
+}
+
+/** @param {Api.Totals} totals */
+function figures({ clicks, cost_micros }) {
+  return [`${count(clicks)} billable for `, money(cost_micros)];
+}
+
+/**
+ * @param {string} advertiser
+ * @param {Api.BilledLater} change
+ */
+function invoiceWords(advertiser, { invoice, sealed, billing_period: period }) {
+  if (invoice) return invoiceLink(advertiser, period, `No. ${invoice.number}`);
+  return sealed ? invoiceLink(advertiser, period, "None, since the changes cancel") : muted("not sealed yet");
+}
+
+/** @returns {Column<Api.AfterSeal["changes"][number]>[]} */
+function changeColumns() {
+  return [
+    { title: "Change", cell: (change) => reasonBadge(change.reason) },
+    numberColumn("Billed clicks", (change) => signedCount(change.clicks_delta)),
+    numberColumn(inCurrency("Cost"), (change) => money(change.cost_delta_micros, "+")),
+  ];
+}
+
+/** @returns {Column<Api.AfterSeal["credits"][number]>[]} */
+function creditColumns() {
+  return [
+    { title: "Credits and charges for this day", cell: (credits) => badge(credits.kind) },
+    numberColumn("Entries", (credits) => count(credits.credit_count)),
+    numberColumn(inCurrency("Change to the bill"), (credits) => money(-credits.credits_micros, "+")),
+  ];
+}
+
+/**
+ * It moves all the time, and the card is to be drawn again only when its figures do.
+ * @param {Api.AfterSeal} after
+ */
+function withoutWatermark(after) {
+  return { ...after, watermark: "" };
+}
