@@ -60,12 +60,14 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
         TURN.lockInterruptibly();
         try {
             while (RUNNING.get() > 0) {
+                // Tests that wait for the archive use no cores yet, and would then all start at once.
+                var _ = QuickStart.NODE;
                 Thread.sleep(PAUSE);
                 if (coresGiven() >= LEAST_SHARE * CORES) {
                     break;
                 }
             }
-            System.out.printf("%s starts beside %d others%n", context.getDisplayName(), RUNNING.getAndIncrement());
+            System.out.println(context.getDisplayName() + " starts beside " + RUNNING.getAndIncrement() + " others");
         } finally {
             TURN.unlock();
         }
