@@ -57,5 +57,4 @@ a confirmation p50 and p99 of 40 and 919 ms alone, 23 and 93 beside a million cr
 
 - A leader that wrongly takes a known id for new is caught by the recount, but the period then never seals. A mend would be an entry by the sealer that reverses it.
 - The limit of two million a period bounds the leader's sort, at 16 bytes an entry, and the sums in a ledger checkpoint.
-- A preview of voids reads each row's story, which suits thousands of rows and not millions. A batched read in the click shards would be the next step.
 - Sums by publisher could add an optional `source` to a credit: its packed form has five free bits for optional fields.
