@@ -1,5 +1,7 @@
 package clickledger.cluster.machine;
 
+import clickledger.core.replica.Request;
+import java.util.Optional;
 import clickledger.core.io.DamagedFileException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -27,6 +29,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final OwnLoad load;
     private final EventLoopGroup peerThreads;
     private final EventLoopGroup bulkThreads = SocketLoop.group("peer-bulk", 1, SocketLoop::new);
+    private final SocketLoop first;
     private final NodeLoop loop;
     private final Guests guests;
 
@@ -38,7 +41,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         // Few, so that messages which arrive together are read in one wake-up.
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
         peerThreads = SocketLoop.group("peer", threadCount, SocketLoop::new);
-        SocketLoop first = (SocketLoop) peerThreads.next();
+        first = (SocketLoop) peerThreads.next();
         loop = new OnEventLoop(first, workers.blocking());
         load = new OwnLoad(first);
         guests = Guests.of(first);
@@ -95,9 +98,16 @@ public final class LocalMachine implements Machine, AutoCloseable {
         return peerThreads;
     }
 
-    /** For the lane of copies. No click waits for their bytes, so none should wait behind them. */
-    public EventLoop bulkThread() {
-        return bulkThreads.next();
+    /**
+     * The loop for a lane's connections, unless any of the {@link #peerThreads} will do. No click waits for the bytes of copies, so none
+     * should wait behind them. Heartbeats and probes are for the node's loop, and cost less to read than to hand over.
+     */
+    public Optional<EventLoop> threadOf(Request.Lane lane) {
+        return switch (lane) {
+            case BULK -> Optional.of(bulkThreads.next());
+            case URGENT, PROBE -> Optional.of(first);
+            case DATA -> Optional.empty();
+        };
     }
 
     /** For the long answers of other nodes. */

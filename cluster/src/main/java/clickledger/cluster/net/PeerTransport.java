@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +49,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final @Nullable Tls tls;
     private final NodeLoop loop;
     private final EventLoopGroup threads;
-    private final EventLoop bulkThread;
+    private final Function<Request.Lane, Optional<EventLoop>> laneThreads;
     private final Executor decoders;
     private final ChannelGroup channels;
     private final Deadlines deadlines;
@@ -70,7 +71,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         this.tls = tls;
         loop = machine.loop();
         threads = machine.peerThreads();
-        bulkThread = machine.bulkThread();
+        laneThreads = machine::threadOf;
         decoders = machine.decoders();
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
@@ -182,7 +183,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private Link newLink(Route route) {
         Member member = route.member();
         return new Link(
-                route.lane() == Request.Lane.BULK ? bulkThread : threads.next(),
+                laneThreads.apply(route.lane()).orElseGet(threads::next),
                 directory.hello(clusterId, member.id()),
                 () -> lookUp(member),
                 tls == null ? null : tls.client(),
@@ -242,9 +243,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 caller = greet(frame.message());
             } else if (held != null) {
                 held.add(frame);
-            } else if (!isPlaced && isBulk(frame)) {
+            } else if (!isPlaced && otherThreadFor(frame) instanceof EventLoop other) {
                 held = new ArrayList<>(List.of(frame));
-                thread.execute(this::moveToBulkThread);
+                thread.execute(() -> moveTo(other));
             } else {
                 isPlaced = true;
                 answer(from, frame);
@@ -252,31 +253,31 @@ public final class PeerTransport implements Transport, AutoCloseable {
         }
 
         /** A connection carries one lane, so its first request tells which. */
-        private static boolean isBulk(Frame first) {
+        private @Nullable EventLoop otherThreadFor(Frame first) {
             try {
-                return first.message() instanceof Request<?> request && request.lane() == Request.Lane.BULK;
+                return first.message() instanceof Request<?> request ? laneThreads.apply(request.lane()).filter(right -> !right.equals(thread)).orElse(null) : null;
             } catch (RuntimeException _) {
                 // Handling it meets the same failure, and tells the caller.
-                return false;
+                return null;
             }
         }
 
-        private void moveToBulkThread() {
+        private void moveTo(EventLoop other) {
             channel.deregister()
-                    .addListener(_ -> bulkThread.register(channel).addListener(moved -> {
+                    .addListener(_ -> other.register(channel).addListener(moved -> {
                         if (moved.isSuccess()) {
-                            arrived();
+                            arrived(other);
                         } else {
                             drop(channel, moved.cause());
                         }
                     }));
         }
 
-        private void arrived() {
+        private void arrived(EventLoop other) {
             List<Frame> frames = Objects.requireNonNull(held);
             held = null;
             isPlaced = true;
-            thread = bulkThread;
+            thread = other;
             answers = FrameWriter.of(channel, _ -> {});
             frames.forEach(this::receive);
         }

@@ -1,5 +1,7 @@
 package clickledger.cluster.net;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
@@ -69,6 +71,9 @@ class LinkTest {
             return Lane.BULK;
         }
     }
+
+    @Format("test.link-test.ping")
+    record Ping(Lane lane) implements Request<Done> {}
 
     @BeforeEach
     void start() throws IOException {
@@ -149,7 +154,7 @@ class LinkTest {
     void bulkRequestsLeaveTheOtherLanesLoopsAndKeepTheirOrder() {
         List<Integer> onBulkThread = new CopyOnWriteArrayList<>();
         callee.serve(Load.class, (_, load) -> {
-            if (machine.bulkThread().inEventLoop()) {
+            if (machine.threadOf(Request.Lane.BULK).orElseThrow().inEventLoop()) {
                 onBulkThread.add(load.number());
             }
             return CompletableFuture.completedFuture(Done.DONE);
@@ -168,10 +173,27 @@ class LinkTest {
         }
     }
 
+    /** Connections are accepted by the loops in turn, of which there are up to four. */
+    @ParameterizedTest
+    @EnumSource(names = {"URGENT", "PROBE"})
+    void heartbeatsAndProbesAreReadOnTheNodesLoop(Request.Lane lane) {
+        List<Boolean> onTheNodesLoop = new CopyOnWriteArrayList<>();
+        callee.serve(Ping.class, (_, _) -> {
+            onTheNodesLoop.add(machine.threadOf(lane).orElseThrow().inEventLoop());
+            return CompletableFuture.completedFuture(Done.DONE);
+        });
+
+        for (int connection = 0; connection < 4; connection++) {
+            assertThat(link(Runnable::run).call(new Ping(lane), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+        }
+
+        assertThat(onTheNodesLoop).hasSize(4).containsOnly(true);
+    }
+
     /** Two loops that read into one buffer damage each other's messages. */
     @Test
     void aMovedConnectionReadsIntoItsNewLoopsBuffer() {
-        SharedBuffer own = ((SocketLoop) machine.bulkThread()).readBuffer();
+        SharedBuffer own = ((SocketLoop) machine.threadOf(Request.Lane.BULK).orElseThrow()).readBuffer();
         ByteBuf shared = own.take(ByteBufAllocator.DEFAULT, 1);
         shared.release();
         List<Boolean> wasInUse = new CopyOnWriteArrayList<>();
