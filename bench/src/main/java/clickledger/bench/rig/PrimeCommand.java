@@ -1,5 +1,6 @@
 package clickledger.bench.rig;
 
+import clickledger.client.ClickLedgerClient;
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
@@ -102,9 +103,19 @@ public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
         load.connections = CONNECTIONS;
         load.checkedAdvertisers = CHECKED_ADVERTISERS;
         ReportPrinter.requireExact(load.run(ClusterOptions.of(cluster.directory()), progress()));
-        output.progress("rehearsing an overload");
         ClusterOptions oneNode = ClusterOptions.of(cluster.directory(), recorded.url());
+        monitor(oneNode);
+        output.progress("rehearsing an overload");
         ReportPrinter.requireExact(flood().run(oneNode, progress()));
+    }
+
+    /** The first such request loads hundreds of classes, on the loops that serve clicks. */
+    private static void monitor(ClusterOptions node) throws IOException {
+        try (ClickLedgerClient client = node.client().open()) {
+            for (String path : List.of("/v1/health", "/metrics")) {
+                var _ = client.request("GET", path, null);
+            }
+        }
     }
 
     private ProgressPrinter progress() {
