@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.SocketLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.RejectedExecutionException;
@@ -8,6 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
 public final class NetworkLoop extends SocketLoop {
     final Body.Spare spareBody = new Body.Spare();
     final KnownHead.Table knownHeads = new KnownHead.Table();
+    final RetryAfter retryAfter = new RetryAfter(Elapsed.nowMs());
     final Beat.Share beat;
 
     NetworkLoop(EventLoopGroup group, String name, Beat beat) {

@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -49,14 +51,17 @@ final class ReplyWriter {
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
     private static final byte[] STORED_HEAD = usualHead(HttpResponseStatus.OK, Json.CONTENT_TYPE, "");
-    private static final byte[] OVERLOADED_HEAD =
-            usualHead(HttpResponseStatus.TOO_MANY_REQUESTS, Problem.CONTENT_TYPE, "retry-after: 1\r\n");
+
+    /** By the seconds to wait. */
+    private static final List<byte[]> OVERLOADED_HEADS = IntStream.rangeClosed(0, RetryAfter.LONGEST_SECONDS).mapToObj(seconds ->
+            usualHead(HttpResponseStatus.TOO_MANY_REQUESTS, Problem.CONTENT_TYPE, "retry-after: " + seconds + "\r\n")).toList();
 
     private final Channel channel;
     /** What is written here is not seen by Netty's encoder. */
     private final ChannelHandlerContext pastEncoder;
 
     private final SharedBuffer buffers;
+    private final RetryAfter retryAfter;
 
     /** Null under TLS. */
     private final @Nullable SocketChannel bareSocket;
@@ -69,7 +74,9 @@ final class ReplyWriter {
     ReplyWriter(Channel channel) {
         this.channel = channel;
         pastEncoder = channel.pipeline().context(HttpResponseEncoder.class);
-        buffers = ((NetworkLoop) channel.eventLoop()).writeBuffer();
+NetworkLoop loop = (NetworkLoop) channel.eventLoop();
+buffers = loop.writeBuffer();
+retryAfter = loop.retryAfter;
         bareSocket = channel.pipeline().get(SslHandler.class) == null
                 ? (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch()
                 : null;
@@ -206,7 +213,7 @@ final class ReplyWriter {
     }
 
     /** Null unless it is one of the two answers that batches get by the thousand. */
-    private static byte @Nullable [] usualHeadOf(Exchange exchange, Reply reply) {
+    private byte @Nullable [] usualHeadOf(Exchange exchange, Reply reply) {
         boolean plain = exchange.takesBatches()
                 && exchange.keepAlive
                 && exchange.version.isKeepAliveDefault()
@@ -216,7 +223,7 @@ final class ReplyWriter {
             return STORED_HEAD;
         }
         return plain && reply.status() == 429 && reply.contentType().equals(Problem.CONTENT_TYPE)
-                ? OVERLOADED_HEAD
+                ? OVERLOADED_HEADS.get(retryAfter.secondsForRefusalAt(Elapsed.nowMs()))
                 : null;
     }
 
