@@ -1,6 +1,5 @@
 package clickledger.bench.rig;
 
-import clickledger.client.ClickLedgerClient;
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;

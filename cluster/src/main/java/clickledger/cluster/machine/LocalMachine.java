@@ -1,13 +1,13 @@
 package clickledger.cluster.machine;
 
-import clickledger.core.replica.Request;
-import java.util.Optional;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Request;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

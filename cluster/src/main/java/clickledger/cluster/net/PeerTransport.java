@@ -255,7 +255,12 @@ public final class PeerTransport implements Transport, AutoCloseable {
         /** A connection carries one lane, so its first request tells which. */
         private @Nullable EventLoop otherThreadFor(Frame first) {
             try {
-                return first.message() instanceof Request<?> request ? laneThreads.apply(request.lane()).filter(right -> !right.equals(thread)).orElse(null) : null;
+                return first.message() instanceof Request<?> request
+                        ? laneThreads
+                                .apply(request.lane())
+                                .filter(right -> !right.equals(thread))
+                                .orElse(null)
+                        : null;
             } catch (RuntimeException _) {
                 // Handling it meets the same failure, and tells the caller.
                 return null;

@@ -1,7 +1,5 @@
 package clickledger.cluster.net;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
@@ -35,6 +33,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One link to a real node's port, through a proxy. */
 @Tag("slow")
@@ -184,7 +184,8 @@ class LinkTest {
         });
 
         for (int connection = 0; connection < 4; connection++) {
-            assertThat(link(Runnable::run).call(new Ping(lane), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+            assertThat(link(Runnable::run).call(new Ping(lane), PATIENCE.toMillis()))
+                    .succeedsWithin(PATIENCE);
         }
 
         assertThat(onTheNodesLoop).hasSize(4).containsOnly(true);

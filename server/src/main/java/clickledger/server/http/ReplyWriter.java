@@ -1,7 +1,5 @@
 package clickledger.server.http;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -34,9 +32,11 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +53,10 @@ final class ReplyWriter {
     private static final byte[] STORED_HEAD = usualHead(HttpResponseStatus.OK, Json.CONTENT_TYPE, "");
 
     /** By the seconds to wait. */
-    private static final List<byte[]> OVERLOADED_HEADS = IntStream.rangeClosed(0, RetryAfter.LONGEST_SECONDS).mapToObj(seconds ->
-            usualHead(HttpResponseStatus.TOO_MANY_REQUESTS, Problem.CONTENT_TYPE, "retry-after: " + seconds + "\r\n")).toList();
+    private static final List<byte[]> OVERLOADED_HEADS = IntStream.rangeClosed(0, RetryAfter.LONGEST_SECONDS)
+            .mapToObj(seconds -> usualHead(
+                    HttpResponseStatus.TOO_MANY_REQUESTS, Problem.CONTENT_TYPE, "retry-after: " + seconds + "\r\n"))
+            .toList();
 
     private final Channel channel;
     /** What is written here is not seen by Netty's encoder. */
@@ -74,9 +76,9 @@ final class ReplyWriter {
     ReplyWriter(Channel channel) {
         this.channel = channel;
         pastEncoder = channel.pipeline().context(HttpResponseEncoder.class);
-NetworkLoop loop = (NetworkLoop) channel.eventLoop();
-buffers = loop.writeBuffer();
-retryAfter = loop.retryAfter;
+        NetworkLoop loop = (NetworkLoop) channel.eventLoop();
+        buffers = loop.writeBuffer();
+        retryAfter = loop.retryAfter;
         bareSocket = channel.pipeline().get(SslHandler.class) == null
                 ? (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch()
                 : null;

@@ -14,7 +14,8 @@ class RetryAfterTest {
 
     @Test
     void fewRefusalsEachWaitOneSecond() {
-        assertThat(IntStream.range(0, 60_000).map(retryAfter::secondsForRefusalAt)).containsOnly(1);
+        assertThat(IntStream.range(0, 60_000).map(retryAfter::secondsForRefusalAt))
+                .containsOnly(1);
     }
 
     @ParameterizedTest
@@ -33,9 +34,12 @@ class RetryAfterTest {
 
     @Test
     void theWaitsAreBoundedInAFloodAndShortAgainAfterIt() {
-        assertThat(IntStream.range(0, 100_000).map(refusal -> retryAfter.secondsForRefusalAt(refusal / 10)).distinct())
+        assertThat(IntStream.range(0, 100_000)
+                        .map(refusal -> retryAfter.secondsForRefusalAt(refusal / 10))
+                        .distinct())
                 .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6, 7, 8, 9);
 
-        assertThat(IntStream.range(0, 100).map(_ -> retryAfter.secondsForRefusalAt(13_000))).containsOnly(1);
+        assertThat(IntStream.range(0, 100).map(_ -> retryAfter.secondsForRefusalAt(13_000)))
+                .containsOnly(1);
     }
 }
