@@ -243,12 +243,21 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 caller = greet(frame.message());
             } else if (held != null) {
                 held.add(frame);
-            } else if (!isPlaced && otherThreadFor(frame) instanceof EventLoop other) {
-                held = new ArrayList<>(List.of(frame));
-                thread.execute(() -> moveTo(other));
-            } else {
-                isPlaced = true;
+            } else if (isPlaced) {
                 answer(from, frame);
+            } else {
+                place(from, frame);
+            }
+        }
+
+        private void place(Hello from, Frame first) {
+            EventLoop other = otherThreadFor(first);
+            if (other == null) {
+                isPlaced = true;
+                answer(from, first);
+            } else {
+                held = new ArrayList<>(List.of(first));
+                thread.execute(() -> moveTo(other));
             }
         }
 
