@@ -72,6 +72,17 @@ def reboot():
     start()
 
 
+def replace():
+    """Stands in for a fresh machine at the same address. The command is refused until the others take the old one for down."""
+    stop()
+    for folder in (config, args.work / 'data', run_folder):
+        shutil.rmtree(folder)
+    command = [args.program, 'nodes', 'replace', str(args.me + 1), '--dir', admin, '--out', config, '--no-wait', '--set', f'data.dir={args.work}/data']
+    if not any(subprocess.run(command, stdout=subprocess.DEVNULL).returncode == 0 for _ in range(5)):
+        raise RuntimeError('nodes replace was refused')
+    start()
+
+
 def found():
     if args.me == len(args.servers):
         subprocess.run([args.program, 'found', '--dir', admin], check=True, timeout=60)
@@ -104,6 +115,9 @@ def fault(run, begin, end):
             stop()
             shutil.rmtree(args.work / 'data')
             reboot()
+        if run['fault'] in ('replace', 'reboot', 'kill'):
+            probes.sleep_until(begin + 5)
+            dict(replace=replace, reboot=reboot, kill=stop)[run['fault']]()
         if run['fault'] == 'starve':
             loops = [subprocess.Popen(['sh', '-c', 'while :; do :; done']) for _ in range(16 * len(os.sched_getaffinity(0)))]
             probes.sleep_until(end)
