@@ -54,7 +54,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Duration> RETENTION_HOT =
             duration("retention.hot", "62d", Duration.ofDays(1), Duration.ofDays(36_500));
     public static final Setting<Path> COLD_DIR = new Setting<>("cold.dir", "cold", "a folder", Path::of);
-    public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m", "1k");
+    public static final Setting<Long> COPY_RATE = bytes("copy.rate", "2g", "1k");
     public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m", "1k");
     public static final Setting<Integer> SLOW_MS = number("slow.ms", "15", 1, 60_000);
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);

@@ -1,5 +1,6 @@
 package clickledger.cluster.files;
 
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.io.FileRef;
@@ -40,6 +41,9 @@ public final class CheckpointCopy {
 
     /** The nodes that said of each file which this round could not get that they lack it too. */
     private final Set<Integer> lackingAll = new HashSet<>();
+
+    /** The nodes that have not answered for a file. Each further one might cost a timeout. */
+    private final Set<Integer> failing = new HashSet<>();
 
     /** Whether it is to take the place of a replica whose link may be the only way to a file that this round lacks. */
     private boolean wouldDropLinks;
@@ -137,8 +141,18 @@ public final class CheckpointCopy {
                 .thenCompose(_ -> search(file, node));
     }
 
-    private CompletableFuture<Boolean> search(FileRef file, int node) {
+    /** The newest checkpoint is often the busy leader's. Most of it is the archive, which every replica has. */
+    private CompletableFuture<Boolean> search(FileRef file, int offeringNode) {
+        int node = ArchiveNames.segmentOf(file.name()).isEmpty()
+                ? offeringNode
+                : copier.idlestSources().stream()
+                        .filter(source -> !failing.contains(source))
+                        .findFirst()
+                        .orElse(offeringNode);
         return copier.copyFromAny(file, node).thenApply(search -> {
+            if (search.source() != node && !search.lacking().contains(node)) {
+                failing.add(node);
+            }
             if (search.copied()) {
                 progress.copied.put(file.name(), file);
                 files.replacedWrong(file);

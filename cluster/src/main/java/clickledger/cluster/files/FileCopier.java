@@ -1,5 +1,6 @@
 package clickledger.cluster.files;
 
+import java.util.Map;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
@@ -48,17 +49,22 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     /**
      * What came of asking for a file.
      *
+     * @param source the node that gave it, or 0
      * @param lacking the nodes that said that they have no sound copy. Those that didn't answer may have one.
      * @param away whether one of them has a link to it, on a cold disk that may come back
      */
-    public record Search(boolean copied, Set<Integer> lacking, boolean away) {
-        static final Search NONE = new Search(false, Set.of(), false);
+    public record Search(int source, Set<Integer> lacking, boolean away) {
+        static final Search NONE = new Search(0, Set.of(), false);
+
+        public boolean copied() {
+            return source != 0;
+        }
 
         Search and(int node, Refusal.Code answer) {
             return answer != Refusal.Code.NOT_FOUND && answer != FileSource.AWAY
                     ? this
                     : new Search(
-                            copied,
+                            source,
                             Stream.concat(lacking.stream(), Stream.of(node)).collect(Collectors.toSet()),
                             away || answer == FileSource.AWAY);
         }
@@ -195,7 +201,28 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     public CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
         return offers().thenApply(offers -> offers.stream()
                 .filter(offer -> offer.checkpoint().index() >= minIndex && usable.test(offer.checkpoint()))
-                .max(Comparator.comparingLong(offer -> offer.checkpoint().index())));
+                .max(Comparator.comparingLong((Offer offer) -> offer.checkpoint().index())
+                        .thenComparing(Offer::node, bySpareCapacity())));
+    }
+
+    /** The other nodes whose replicas serve, the one with the most to spare first. */
+    List<Integer> idlestSources() {
+        return services.peers().replicas(folder.shard()).entrySet().stream()
+                .filter(replica -> replica.getKey() != services.self() && replica.getValue().serving())
+                .map(Map.Entry::getKey)
+                .sorted(bySpareCapacity().reversed())
+                .toList();
+    }
+
+    /** Among equals, each shard and each receiver takes another, so that no node gives all the copies. */
+    private Comparator<Integer> bySpareCapacity() {
+        Peers peers = services.peers();
+        List<Integer> ring = sources();
+        return Comparator.comparing((Integer node) -> !peers.avoided().contains(node))
+                .thenComparing(node -> node != peers.leader(folder.shard()).orElse(0))
+                .thenComparing(node -> -peers.leadsOf(node))
+                .thenComparing(node -> Math.floorMod(
+                        ring.indexOf(node) + folder.shard().index() + services.self(), Math.max(1, ring.size())));
     }
 
     /** Whether copying a checkpoint would make these files needless. */
@@ -256,8 +283,13 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     }
 
     private CompletableFuture<Search> tryCopy(int node, FileRef file, Search soFar) {
-        return copy(node, file, () -> true)
-                .thenApply(_ -> new Search(true, soFar.lacking(), soFar.away()))
+        Pacer.Pace watched = bytes -> {
+            services.onCopyFrom().accept(node);
+            return pace.apply(bytes);
+        };
+        return new FileCopier(services, folder, store, watched)
+                .copy(node, file, () -> true)
+                .thenApply(_ -> new Search(node, soFar.lacking(), soFar.away()))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal refusal
                         ? CompletableFuture.completedFuture(soFar.and(node, refusal.code()))
                         : CompletableFuture.failedFuture(failure));

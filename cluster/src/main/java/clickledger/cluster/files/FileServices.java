@@ -1,5 +1,6 @@
 package clickledger.cluster.files;
 
+import java.util.function.IntConsumer;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the files of all a node's replicas share.
  *
- * @param copyPace holds repairs and copies of checkpoints to {@code copy.rate}
+ * @param copyPace holds repairs and copies of checkpoints to what is free, within {@code copy.rate}
+ * @param onCopyFrom is told the source of each piece of those
  * @param scrubPace holds the scrubbers to {@code scrub.rate}
  * @param inheriting the files that new click shards are fetching, each with the folder that it goes to. Only for the node's loop
  */
@@ -24,6 +26,7 @@ public record FileServices(
         DiskSpace space,
         @Nullable OffloadTier offload,
         Pacer copyPace,
+        IntConsumer onCopyFrom,
         Pacer scrubPace,
         Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {
     int self() {

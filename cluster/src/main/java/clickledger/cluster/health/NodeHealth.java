@@ -1,5 +1,8 @@
 package clickledger.cluster.health;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.net.AvoidedNodes.Kind;
@@ -19,13 +22,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says whether this node and its replicas are fit for work, and which nodes to avoid. It gathers the evidence, and leaves the
- * judgement to {@link Stalls}, {@link Slowness} and {@link Minority}. It runs on the node's loop.
+ * Says whether this node and its replicas are fit for work, which nodes to avoid, and how fast to copy. It gathers the evidence, and
+ * leaves the judgement to {@link Stalls}, {@link Slowness}, {@link Minority} and {@link CopyRate}. It runs on the node's loop.
  */
 public final class NodeHealth {
     public static final long LOOK_MS = 100;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
+    private static final long SOURCE_WATCH_MS = 3000;
 
     private final Machine machine;
     private final Transport transport;
@@ -33,6 +37,9 @@ public final class NodeHealth {
     private final Probes probes;
     private final DiskTimes disk;
     private final Slowness slowness;
+    private final Pacer copies;
+    private final CopyRate copyRate;
+    private final Map<Integer, Long> copiedFromMs = new TreeMap<>();
     private final Stalls stalls = new Stalls();
     private final Set<ShardId> behind = ConcurrentHashMap.newKeySet();
     private volatile boolean servesNothing;
@@ -40,20 +47,24 @@ public final class NodeHealth {
     private boolean stopping;
     private long lookedMs;
     private long roundEndMs;
+    private long copiedBytes;
 
     /** How late a look has been in this round, and in the last, of which the peers' word speaks. */
     private long pauseMs;
 
     private long lastPauseMs;
 
-    /** A node is slow only if it is later than its peers by more than {@code marginMs}. */
-    public NodeHealth(Machine machine, Transport transport, Peers peers, long marginMs) {
+    /** A node is slow only if it is later than its peers by more than {@code marginMs}. The pace of {@code copies} is steered from now on, up to its present one. */
+    public NodeHealth(Machine machine, Transport transport, Peers peers, long marginMs, Pacer copies) {
         this.machine = machine;
         this.transport = transport;
         this.peers = peers;
         probes = new Probes(machine.loop(), transport, peers.avoided());
         disk = new DiskTimes(machine);
         slowness = new Slowness(marginMs);
+        this.copies = copies;
+        copyRate = new CopyRate(copies.bytesPerSecond());
+        copies.setBytesPerSecond(copyRate.bytesPerSecond());
         lookedMs = machine.loop().elapsedMs();
         roundEndMs = lookedMs;
     }
@@ -70,9 +81,18 @@ public final class NodeHealth {
             endRound();
         }
         if (allSpeakOfHealth()) {
-            probes.send(Probes.neighbours(peers.self(), up));
+            copiedFromMs.values().removeIf(lastMs -> nowMs - lastMs > SOURCE_WATCH_MS);
+            probes.send(Stream.concat(Probes.neighbours(peers.self(), up).stream(), copiedFromMs.keySet().stream())
+                    .toList());
         }
         settleWhomToAvoid(up);
+    }
+
+    /** A node that this one copies from is probed too, even if it is no neighbour. */
+    public void noteCopyFrom(int node) {
+        if (node != peers.self()) {
+            copiedFromMs.put(node, machine.loop().elapsedMs());
+        }
     }
 
     /** From now on this node is avoided. */
@@ -157,6 +177,18 @@ public final class NodeHealth {
                 stalls.ofNode()));
         lastPauseMs = pauseMs;
         pauseMs = 0;
+        steerCopies(diskMs, coreWaitMs);
+    }
+
+    /** A node that catches up fills its own cores, and no click waits for them. */
+    private void steerCopies(long diskMs, long coreWaitMs) {
+        Map<Integer, CopyRate.Waits> waits = probes.waits();
+        waits.put(peers.self(), new CopyRate.Waits(0, diskMs, coreWaitMs));
+        waits.replaceAll((node, all) -> peers.leadsOf(node) > 0 ? all : new CopyRate.Waits(all.linkMs(), all.diskMs(), 0));
+        long bytes = copies.pacedBytes() - copiedBytes;
+        copiedBytes += bytes;
+        copyRate.take(waits, bytes * 1000 / Slowness.ROUND_MS);
+        copies.setBytesPerSecond(copyRate.bytesPerSecond());
     }
 
     private void settleWhomToAvoid(List<Integer> up) {

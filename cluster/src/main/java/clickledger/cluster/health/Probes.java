@@ -167,6 +167,17 @@ final class Probes {
         return witnesses;
     }
 
+    /** The last round of each peer that answers. Clicks don't wait for one that is avoided. */
+    Map<Integer, CopyRate.Waits> waits() {
+        Map<Integer, CopyRate.Waits> waits = new TreeMap<>();
+        links.forEach((node, link) -> {
+            if (link.heard != null && !avoided.contains(node)) {
+                waits.put(node, new CopyRate.Waits(link.lastBestMs, link.heard.diskMs(), link.heard.coreWaitMs()));
+            }
+        });
+        return waits;
+    }
+
     /** The longest recent round trip of a middling link, if there is any link. */
     OptionalLong noiseMs() {
         return links.values().stream()

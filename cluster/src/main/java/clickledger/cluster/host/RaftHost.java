@@ -108,6 +108,8 @@ public final class RaftHost implements ReplicaHost {
         for (ShardId shard : config.shardsOn(machine.data())) {
             quarantine.recover(shard);
         }
+        Pacer copies = new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE));
+        NodeHealth health = new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS), copies);
         HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
@@ -123,7 +125,7 @@ public final class RaftHost implements ReplicaHost {
                         config.spec().initialMap().allShards().size()),
                 identity,
                 space,
-                new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS)),
+health,
                 new Incidents(),
                 new DutyCounts(),
                 mends,
@@ -134,7 +136,7 @@ public final class RaftHost implements ReplicaHost {
                         peers,
                         space,
                         offload,
-                        new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)),
+copies, health::noteCopyFrom,
                         new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)),
                         new HashMap<>()),
                 new HashMap<>());

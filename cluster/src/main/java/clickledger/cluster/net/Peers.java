@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import java.util.Collections;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -51,6 +52,7 @@ public final class Peers {
     private final Map<Integer, Hosted> hosted = new ConcurrentHashMap<>();
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> changedMs = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean announcing = new AtomicBoolean();
@@ -179,6 +181,12 @@ public final class Peers {
         return node == self() || answering.getOrDefault(node, false);
     }
 
+    /** For how long another node has answered without a break. */
+    public long upForMs(int node) {
+        long nowMs = loop.elapsedMs();
+        return isUp(node) ? nowMs - changedMs.getOrDefault(node, nowMs) : 0;
+    }
+
     public AvoidedNodes avoided() {
         return avoided;
     }
@@ -213,6 +221,11 @@ public final class Peers {
     /** That leader's term, or -1. */
     public long leaderTerm(ShardId shard) {
         return leaderTerms.getOrDefault(shard, -1L);
+    }
+
+    /** How many shards of any kind that node leads. */
+    public int leadsOf(int node) {
+        return Collections.frequency(leaders.values(), node);
     }
 
     /**
@@ -305,6 +318,7 @@ public final class Peers {
             // Only now, or the last heartbeat of a machine that is gone would count for its successor.
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (wasUp != (failure == null)) {
+                changedMs.put(node, loop.elapsedMs());
                 logChange(node, failure);
                 findLeaders();
             }
