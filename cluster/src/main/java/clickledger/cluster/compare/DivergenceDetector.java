@@ -45,6 +45,7 @@ public final class DivergenceDetector {
     private final Shards shards;
     private final Replays replays;
     private final DigestTable table;
+    private final SuccessorCheck successors;
     private final FileBytesDigests fileBytes = new FileBytesDigests();
     private final Poll ofAll = new Poll(INTERVAL_MS, INTERVAL_MS, this::askAboutAll);
     private final Poll ofAwaited = new Poll(LONGEST_OUTPUT_PAUSE_MS, OUTPUT_TIMEOUT_MS, this::askAboutAwaited);
@@ -64,6 +65,7 @@ public final class DivergenceDetector {
         this.shards = shards;
         this.replays = replays;
         table = new DigestTable(replica.node(), replica.appliedIndex());
+        successors = new SuccessorCheck(replica.shard(), loop, shards);
     }
 
     /** Goes on until the run ends. */
@@ -92,10 +94,11 @@ public final class DivergenceDetector {
             if (digest.subject() instanceof StateDigest.Part) {
                 fileBytes.secondOf(digest).ifPresent(this::add);
             } else if (digest.subject() instanceof StateDigest.Output
-                    && replica.shard().kind() == ShardId.Kind.LEDGER
-                    && !replica.isLeading()) {
+                    && replica.shard().kind() == ShardId.Kind.LEDGER) {
                 newestView = digest;
-                ofNewestView.begin(CHECKPOINT_PAUSE_MS);
+                if (!replica.isLeading()) {
+                    ofNewestView.begin(CHECKPOINT_PAUSE_MS);
+                }
             }
         }
     }
@@ -103,6 +106,14 @@ public final class DivergenceDetector {
     /** A replica that only stores has taken the checkpoint at this index, so it will make no earlier output. */
     public void skippedTo(long index) {
         table.skipTo(index);
+    }
+
+    /**
+     * Whether reads would go on at once if that node took the lead. A new ledger leader shows nothing until it has made the newest view,
+     * and a majority has too. The first call only asks, so call it again soon.
+     */
+    public boolean couldShowAtOnce(int node) {
+        return newestView == null || (successors.hasMade(node, newestView) && waiters.isEmpty());
     }
 
     public boolean hasDisputes() {

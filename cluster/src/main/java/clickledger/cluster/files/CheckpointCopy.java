@@ -1,8 +1,8 @@
 package clickledger.cluster.files;
 
-import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import java.util.HashSet;

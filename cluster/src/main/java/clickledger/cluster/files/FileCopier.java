@@ -1,6 +1,5 @@
 package clickledger.cluster.files;
 
-import java.util.Map;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
@@ -21,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -201,14 +201,16 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     public CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
         return offers().thenApply(offers -> offers.stream()
                 .filter(offer -> offer.checkpoint().index() >= minIndex && usable.test(offer.checkpoint()))
-                .max(Comparator.comparingLong((Offer offer) -> offer.checkpoint().index())
+                .max(Comparator.comparingLong(
+                                (Offer offer) -> offer.checkpoint().index())
                         .thenComparing(Offer::node, bySpareCapacity())));
     }
 
     /** The other nodes whose replicas serve, the one with the most to spare first. */
     List<Integer> idlestSources() {
         return services.peers().replicas(folder.shard()).entrySet().stream()
-                .filter(replica -> replica.getKey() != services.self() && replica.getValue().serving())
+                .filter(replica -> replica.getKey() != services.self()
+                        && replica.getValue().serving())
                 .map(Map.Entry::getKey)
                 .sorted(bySpareCapacity().reversed())
                 .toList();

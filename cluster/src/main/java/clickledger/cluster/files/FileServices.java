@@ -1,6 +1,5 @@
 package clickledger.cluster.files;
 
-import java.util.function.IntConsumer;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
@@ -9,6 +8,7 @@ import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

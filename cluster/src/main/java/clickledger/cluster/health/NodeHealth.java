@@ -1,10 +1,8 @@
 package clickledger.cluster.health;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.AvoidedNodes.Kind;
 import clickledger.cluster.net.AvoidedNodes.Why;
 import clickledger.cluster.net.Peers;
@@ -16,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,7 +184,8 @@ public final class NodeHealth {
     private void steerCopies(long diskMs, long coreWaitMs) {
         Map<Integer, CopyRate.Waits> waits = probes.waits();
         waits.put(peers.self(), new CopyRate.Waits(0, diskMs, coreWaitMs));
-        waits.replaceAll((node, all) -> peers.leadsOf(node) > 0 ? all : new CopyRate.Waits(all.linkMs(), all.diskMs(), 0));
+        waits.replaceAll(
+                (node, all) -> peers.leadsOf(node) > 0 ? all : new CopyRate.Waits(all.linkMs(), all.diskMs(), 0));
         long bytes = copies.pacedBytes() - copiedBytes;
         copiedBytes += bytes;
         copyRate.take(waits, bytes * 1000 / Slowness.ROUND_MS);

@@ -312,10 +312,12 @@ final class DutyKeeper {
                 load);
     }
 
-    /** If the leader falls silent, those that compute stand first. */
+    /** If the leader falls silent, those that compute stand first. Ledgers go round the other way, or one node would win all of its leads. */
     private void takeTurn(RaftMember member, List<Integer> voters, Map<Integer, ReplicaReport> reports) {
         services.peers().leader(shard).ifPresent(leader -> {
-            int turn = inTurnAfter(leader, voters)
+            List<Integer> ring = inTurnAfter(leader, voters).toList();
+            List<Integer> order = shard.kind() == ShardId.Kind.LEDGER ? ring.reversed() : ring;
+            int turn = order.stream()
                     .sorted(Comparator.comparing(node ->
                             !reports.containsKey(node) || !reports.get(node).computes()))
                     .toList()

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes
@@ -22,6 +23,9 @@ import java.util.Optional;
 final class LeaderSpread {
     /** A node that has just come back is left alone while its compiler is busiest, and so is one that comes and goes. */
     private static final long MIN_FIT_MS = 15_000;
+
+    /** Its own shards get there first. Another's lead would have to move a second time, and each move holds up its requests. */
+    private static final long HOME_FIRST_MS = 5000;
 
     private static final long MOVE_GAP_MS = 1000;
 
@@ -60,8 +64,11 @@ final class LeaderSpread {
         return chosen;
     }
 
-    /** Unless this node is avoided, it names one move a second at most, so that each is announced before the next is weighed. */
-    Optional<MemberId> betterLeader(ShardId shard, Leadership leadership) {
+    /**
+     * Unless this node is avoided, it names one move a second at most, so that each is announced before the next is weighed. And it
+     * waits until the node that is to lead {@code servesAtOnce}.
+     */
+    Optional<MemberId> betterLeader(ShardId shard, Leadership leadership, IntPredicate servesAtOnce) {
         long nowMs = services.nowMs();
         boolean avoided = services.health().isAvoided();
         if (avoided ? isPassing(shard) : nowMs < Math.max(nextLookMs, nextLookMsByShard.getOrDefault(shard, nowMs))) {
@@ -73,16 +80,22 @@ final class LeaderSpread {
         long own = leads.getOrDefault(services.self(), 0L);
         List<MemberId> ready = leadership.successors(0);
         moves.values().removeIf(made -> nowMs - made.atMs() > 4 * made.waitMs());
-        Optional<MemberId> better = leadership.candidates(avoided ? 0 : MIN_FIT_MS).stream()
+        List<MemberId> longFit = fitFor(leadership, MIN_FIT_MS + HOME_FIRST_MS);
+        Optional<MemberId> wanted = fitFor(leadership, avoided ? 0 : MIN_FIT_MS).stream()
                 .filter(peer -> {
                     Made last = moves.get(new Move(shard, peer.node()));
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
                 .filter(peer -> !leadership.isAvoided(peer))
                 .filter(peer -> avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? 1 : 2))
+                .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer))
                 .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
-                        .thenComparing(bestFirst(shard, leadership)))
-                .filter(peer -> prepares(shard, leadership, peer));
+                        .thenComparing(bestFirst(shard, leadership)));
+        Optional<MemberId> better =
+                wanted.filter(peer -> prepares(shard, leadership, peer) && (avoided || servesAtOnce.test(peer.node())));
+        if (wanted.isPresent() && better.isEmpty()) {
+            nextLookMsByShard.remove(shard);
+        }
         better.ifPresent(peer -> {
             nextLookMs = nowMs + MOVE_GAP_MS;
             passing.put(shard, new Passing(peer.node(), nowMs));
@@ -92,6 +105,13 @@ final class LeaderSpread {
                     (last, _) -> new Made(nowMs, Math.min(MAX_REPEAT_MS, 2 * last.waitMs())));
         });
         return better;
+    }
+
+    /** A node that restarts quickly may be fit again by its first letter, as if it had never been away. */
+    private List<MemberId> fitFor(Leadership leadership, long leastMs) {
+        return leadership.candidates(leastMs).stream()
+                .filter(peer -> services.peers().upForMs(peer.node()) >= leastMs)
+                .toList();
     }
 
     /** Says whether that follower could take over now, and otherwise has it warm. */
@@ -104,11 +124,16 @@ final class LeaderSpread {
     }
 
     private Comparator<MemberId> bestFirst(ShardId shard, Leadership leadership) {
-        List<MemberId> settled = leadership.candidates(MIN_FIT_MS);
+        List<MemberId> settled = fitFor(leadership, MIN_FIT_MS);
         Map<Integer, Long> leads = leads(shard.kind());
+        Map<Integer, Long> allLeads = new HashMap<>();
+        for (ShardId.Kind kind : ShardId.Kind.values()) {
+            leads(kind).forEach((node, count) -> allLeads.merge(node, count, Long::sum));
+        }
         return Comparator.comparing((MemberId peer) -> !settled.contains(peer))
                 .thenComparing(peer -> leads.getOrDefault(peer.node(), 0L))
-                .thenComparing(peer -> !isHome(shard, peer));
+                .thenComparing(peer -> !isHome(shard, peer))
+                .thenComparing(peer -> allLeads.getOrDefault(peer.node(), 0L));
     }
 
     private boolean isHome(ShardId shard, MemberId peer) {

@@ -193,7 +193,11 @@ final class MemberWatch {
             return;
         }
         if (flaw == null) {
-            spread.betterLeader(keeper.shard, leadership).ifPresent(leadership::transfer);
+            spread.betterLeader(
+                            keeper.shard,
+                            leadership,
+                            node -> instance == null || instance.detector.couldShowAtOnce(node))
+                    .ifPresent(leadership::transfer);
         } else {
             spread.successor(keeper.shard, leadership).ifPresent(successor -> {
                 LOG.info("{} passes its lead to node {}: {}", keeper.shard, successor.node(), flaw);

@@ -109,7 +109,8 @@ public final class RaftHost implements ReplicaHost {
             quarantine.recover(shard);
         }
         Pacer copies = new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE));
-        NodeHealth health = new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS), copies);
+        NodeHealth health =
+                new NodeHealth(machine, transport, peers, config.settings().get(Setting.SLOW_MS), copies);
         HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
@@ -125,7 +126,7 @@ public final class RaftHost implements ReplicaHost {
                         config.spec().initialMap().allShards().size()),
                 identity,
                 space,
-health,
+                health,
                 new Incidents(),
                 new DutyCounts(),
                 mends,
@@ -136,7 +137,8 @@ health,
                         peers,
                         space,
                         offload,
-copies, health::noteCopyFrom,
+                        copies,
+                        health::noteCopyFrom,
                         new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)),
                         new HashMap<>()),
                 new HashMap<>());

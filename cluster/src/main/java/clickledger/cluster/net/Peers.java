@@ -1,6 +1,5 @@
 package clickledger.cluster.net;
 
-import java.util.Collections;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -13,6 +12,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
