@@ -222,8 +222,8 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
         List<Integer> ring = sources();
         return Comparator.comparing((Integer node) -> !peers.avoided().contains(node))
                 .thenComparing(node -> node != peers.leader(folder.shard()).orElse(0))
-                .thenComparing(node -> -peers.leadsOf(node))
-                .thenComparing(node -> Math.floorMod(
+                .thenComparingInt(node -> -peers.leadsOf(node))
+                .thenComparingInt(node -> Math.floorMod(
                         ring.indexOf(node) + folder.shard().index() + services.self(), Math.max(1, ring.size())));
     }
 
