@@ -186,6 +186,14 @@ groups:
           summary: "Clients refuse {{ $labels.instance }}, because its certificate has expired or is not valid yet."
           runbook: docs/runbooks.md#certificateinvalid
 
+      - alert: CertificateRefused
+        expr: clickledger_certificate_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its old certificates, because the new files would not work."
+          runbook: docs/runbooks.md#certificaterefused
+
       - alert: OffloadCopiesMissing
         expr: max(clickledger_offload_copies_missing) == 1
         for: 10m

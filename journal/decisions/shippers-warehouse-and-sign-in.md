@@ -32,4 +32,4 @@ Nimbus checks the signature, the audience and the times. The keys come from a fi
 - Shares of memory and of reads go by a token's name, and their tables never shrink. Named by `sub`, a portal that made one for each visit would grow them for ever, and give each visit a
   new share. So a signed token is named after its first advertiser.
 
-Ordinary tokens that expire were not built.
+Ordinary tokens that expire have [a page of their own](expiry-and-renewal.md).

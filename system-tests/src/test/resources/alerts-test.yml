@@ -35,6 +35,7 @@ tests:
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
       - {series: 'clickledger_certificate_invalid', values: 0x30}
+      - {series: 'clickledger_certificate_refused', values: 0x27 1x2}
       - {series: 'clickledger_certificate_end_timestamp_seconds', values: 2000000x30}
       - {series: 'clickledger_seal_last_attempts', values: 100000x30}
       - {series: 'clickledger_seal_last_conflicts', values: 10x30}
@@ -86,6 +87,7 @@ tests:
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
       - {series: 'clickledger_certificate_invalid', values: 1x30}
+      - {series: 'clickledger_certificate_refused', values: 1x30}
       - {series: 'clickledger_backup_complete_through_seconds', values: 0x30}
       - {series: 'clickledger_backup_interval_seconds', values: 90x30}
       - {series: 'clickledger_backup_failing', values: 1x30}
@@ -118,6 +120,7 @@ tests:
           - {labels: '{alertname="SideDiskFull"}', value: 1}
           - {labels: '{alertname="ColdDiskAway"}', value: 2}
           - {labels: '{alertname="CertificateInvalid"}', value: 1}
+          - {labels: '{alertname="CertificateRefused"}', value: 1}
           - {labels: '{alertname="BackupBehind"}', value: 1}
           - {labels: '{alertname="BackupFailing"}', value: 1}
           - {labels: '{alertname="FileRepaired"}', value: 1}

@@ -23,6 +23,7 @@ import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
 import clickledger.cli.fraud.VoidCommand;
 import clickledger.cli.local.LocalCommand;
+import clickledger.cli.members.CertificatesCommand;
 import clickledger.cli.members.FoundCommand;
 import clickledger.cli.members.InitCommand;
 import clickledger.cli.members.NodesCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.ScopeType;
             FoundCommand.class,
             StatusCommand.class,
             TokenCommand.class,
+            CertificatesCommand.class,
             CountsCommand.class,
             PeriodsCommand.class,
             InvoiceCommand.class,

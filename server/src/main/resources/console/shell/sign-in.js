@@ -46,6 +46,7 @@ async function signIn(secret) {
     await openSession();
   } catch (error) {
     token.forget();
-    throw error instanceof ApiError && error.status === 401 ? new Error("This token is unknown or revoked.") : error;
+    if (!(error instanceof ApiError) || error.status !== 401) throw error;
+    throw new Error(error.message.includes("expired") ? "This token has expired." : "This token is unknown or revoked.");
   }
 }

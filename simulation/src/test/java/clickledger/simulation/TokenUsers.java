@@ -5,6 +5,7 @@ import static clickledger.simulation.world.Invariant.TOKENS_HOLD;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.Transport;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -118,7 +119,11 @@ final class TokenUsers {
         TokenCache cache = new TokenCache(
                 shards,
                 List::of,
-                new TokenCache.Config(machine.config(), Secrets.sha256(ADMIN_SECRET), false),
+                new TokenCache.Config(
+                        machine.config(),
+                        Secrets.sha256(ADMIN_SECRET),
+                        false,
+                        () -> new ClockStatus(scheduler.nowMs(), scheduler.nowMs(), false, 0)),
                 new OnNodeLoop(machine, scheduler));
         transport.serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
         Holder holder = holders.computeIfAbsent(node.configDisk(), _ -> new Holder());

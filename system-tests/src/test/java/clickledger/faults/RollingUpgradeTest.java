@@ -60,6 +60,13 @@ class RollingUpgradeTest {
         new Scenario("upgrade-and-back", 901).createdBy(last).check(trial -> {
             restartOn(trial, 1, null);
             assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + LastRelease.NAME);
+            for (int node : List.of(1, 2)) {
+                String create = "token create visitor --role finance --expires 1d --url "
+                        + trial.machines.node(node).url();
+                Patience.until(
+                        "a token that would expire is refused",
+                        () -> cli(trial, create).err().contains("until the upgrade is finished"));
+            }
             restartOn(trial, 2, null);
             trial.clients.awaitSealed(trial.cut());
             restartOn(trial, 3, null);
@@ -82,7 +89,9 @@ class RollingUpgradeTest {
             restartOn(trial, 3, last);
 
             String dir = "--dir=" + trial.scratch("");
-            assertThat(last.run(List.of("token", "list", dir))).contains("books", "edge");
+            assertThat(last.run(List.of("token", "list", dir)))
+                    .contains("books", "edge")
+                    .doesNotContain("visitor");
             last.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
             assertAllWasUnderstood(trial);
         });

@@ -87,7 +87,7 @@ public final class LocalCluster {
         }
         if (!nodesIn(directory).isEmpty()) {
             throw new ConfigException(directory + " holds nodes' folders but no " + NewCluster.ADMIN_TOKEN_FILE
-                    + "; put that back, or choose another folder");
+                    + "; put that back, make a new one with clickledger token reset-admin, or choose another folder");
         }
     }
 

@@ -32,8 +32,8 @@ public record AdminFolder(Path directory) {
         founding.writeAdminToken(directory);
         definition.write(directory);
         founding.settings().write(directory.resolve(NodeConfig.SETTINGS_FILE));
-        CertificateAuthority.create(directory, definition.spec().clusterId());
         AdminFolder admin = new AdminFolder(directory);
+        admin.authority().create();
         admin.writeUrls(definition.founders());
         return admin;
     }
@@ -74,6 +74,11 @@ public record AdminFolder(Path directory) {
 
     /** Gives a node a new key, and a certificate for the host. */
     public void certify(Path configDir, String host) throws IOException {
-        CertificateAuthority.read(directory).issue(configDir, host);
+        authority().issue(configDir, host);
+    }
+
+    public CertificateAuthority authority() throws IOException {
+        return new CertificateAuthority(
+                directory, ClusterDefinition.read(directory).spec().clusterId());
     }
 }

@@ -45,6 +45,10 @@ public record NewCluster(ClusterDefinition definition, String adminToken, Settin
     }
 
     public void writeAdminToken(Path directory) throws IOException {
-        Durable.replace(directory.resolve(ADMIN_TOKEN_FILE), (adminToken + "\n").getBytes(UTF_8));
+        writeAdminToken(directory, adminToken);
+    }
+
+    public static void writeAdminToken(Path directory, String secret) throws IOException {
+        Durable.replace(directory.resolve(ADMIN_TOKEN_FILE), (secret + "\n").getBytes(UTF_8));
     }
 }

@@ -1,16 +1,23 @@
 package clickledger.cli.token;
 
 import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
+import clickledger.cli.node.AdminFolder;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.ConfigException;
 import clickledger.core.tokens.Role;
 import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.http.Values;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,10 +25,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** {@code clickledger token}. It needs an operator's token itself. */
+/** {@code clickledger token}. All but {@code reset-admin} need an operator's token themselves. */
 @Command(name = "token", description = "Create, list and revoke tokens.")
 public final class TokenCommand {
-    private static final String ROW = "%-24s %-11s %-20s %-25s %s";
+    private static final String ROW = "%-24s %-11s %-20s %-25s %-25s %s";
 
     @Command(name = "create", description = "Create a token, and print its secret, which is shown only this once.")
     void create(
@@ -36,6 +43,13 @@ public final class TokenCommand {
             @Option(names = "--advertiser", paramLabel = "ID", description = "For the role advertiser: whose data.")
                     @Nullable
                     String advertiser,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "DURATION|TIME",
+                            description =
+                                    "When it stops working, such as 90d or 2027-06-30T00:00:00Z (default: never).")
+                    @Nullable
+                    String expires,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
@@ -43,8 +57,11 @@ public final class TokenCommand {
         if (advertiser != null) {
             request.put("advertiser_id", advertiser);
         }
+        if (expires != null) {
+            request.put("expires_at", timeOf(expires));
+        }
         try (ClickLedgerClient client = cluster.client().open()) {
-            JsonNode created = client.post("/v1/tokens", request);
+            JsonNode created = expires == null ? client.post("/v1/tokens", request) : createExpiring(client, request);
             output.report(created, _ -> output.line("%s", created.get("token").stringValue()));
             warnOfUnreached(created, output);
         }
@@ -55,7 +72,7 @@ public final class TokenCommand {
         try (ClickLedgerClient client = cluster.client().open()) {
             List<JsonNode> tokens = client.list("/v1/tokens", "tokens").toList();
             output.report(Map.of("tokens", tokens), _ -> {
-                output.line(ROW, "name", "role", "advertiser", "created", "revoked");
+                output.line(ROW, "name", "role", "advertiser", "created", "expires", "revoked");
                 for (JsonNode token : tokens) {
                     output.line(
                             ROW,
@@ -63,7 +80,8 @@ public final class TokenCommand {
                             token.get("role").stringValue(),
                             orDash(token.get("advertiser_id")),
                             token.get("created_at").stringValue(),
-                            token.path("suspended").asBoolean(false) ? "suspended" : orDash(token.get("revoked_at")));
+                            orDash(token.path("expires_at")),
+                            whyRefused(token));
                 }
             });
         }
@@ -106,6 +124,55 @@ public final class TokenCommand {
         }
     }
 
+    @Command(
+            name = "reset-admin",
+            description = "Replace a lost admin token. It needs no token, but each node's configuration.")
+    void resetAdmin(
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "The admin folder, or a local cluster's.")
+                    Path directory,
+            @Mixin Output output)
+            throws IOException {
+        Path token = AdminToken.reset(directory);
+        output.report(Map.of("token_file", token.toString()), _ -> output.line("%s holds the new admin token.", token));
+        if (AdminFolder.isOne(directory)) {
+            output.progress(
+                    "Copy %s into each node's configuration folder, and restart the nodes one at a time.",
+                    directory.resolve(ClusterDefinition.FILE));
+        }
+        output.progress(
+                "A node takes only the old token until it is restarted. See docs/runbooks.md#a-lost-admin-token");
+    }
+
+    private static JsonNode createExpiring(ClickLedgerClient client, Map<String, String> request) {
+        try {
+            return client.post("/v1/expiring-tokens", request);
+        } catch (ApiException e) {
+            // A node of release 0.3.0 has no such route.
+            throw e.status() == 404 ? new ConfigException(TokenRoutes.NO_EXPIRY_YET) : e;
+        }
+    }
+
+    /** A time is left for the node to check. */
+    private static String timeOf(String expires) {
+        return expires.matches("(\\d{1,9}[dhms])+")
+                ? Instant.now().plus(new DurationConverter().convert(expires)).toString()
+                : expires;
+    }
+
+    private static String whyRefused(JsonNode token) {
+        if (token.hasNonNull("revoked_at")) {
+            return token.get("revoked_at").stringValue();
+        }
+        return Stream.of("expired", "suspended")
+                .filter(flag -> token.path(flag).asBoolean(false))
+                .findFirst()
+                .orElse("-");
+    }
+
     private static void warnOfUnreached(JsonNode change, Output output) {
         JsonNode nodes = change.get("unreached_nodes");
         if (!nodes.isEmpty()) {
@@ -114,6 +181,6 @@ public final class TokenCommand {
     }
 
     private static String orDash(JsonNode text) {
-        return text.isNull() ? "-" : text.stringValue();
+        return text.isString() ? text.stringValue() : "-";
     }
 }

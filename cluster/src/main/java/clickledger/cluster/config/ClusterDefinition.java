@@ -52,7 +52,7 @@ public record ClusterDefinition(
             @Since(3) @Nullable Long throughMs) {}
 
     private static final int FORMAT = 1;
-    static final String FILE = "cluster.def";
+    public static final String FILE = "cluster.def";
 
     public static ClusterDefinition read(Path directory) throws IOException {
         return Durable.read(directory.resolve(FILE), FORMAT, ClusterDefinition.class)
@@ -139,6 +139,10 @@ public record ClusterDefinition(
                 old.births());
         return new ClusterDefinition(
                 same, replicas, founders, adminTokenSha256, local, settings, origin, formatVersion);
+    }
+
+    public ClusterDefinition withAdminToken(byte[] sha256) {
+        return new ClusterDefinition(spec, replicas, founders, sha256, local, settings, origin, formatVersion);
     }
 
     /** Whether it may be sent generated traffic, which it bills like any other. */

@@ -41,7 +41,7 @@ final class Link {
     private final Hello hello;
     private final Frame probe;
     private final Supplier<CompletableFuture<InetSocketAddress>> address;
-    private final @Nullable SslContext tls;
+    private final @Nullable Supplier<SslContext> tls;
     private final ChannelGroup channels;
     private final Executor decoders;
     private final AtomicLong callIds = new AtomicLong();
@@ -63,7 +63,7 @@ final class Link {
             EventLoop loop,
             Hello hello,
             Supplier<CompletableFuture<InetSocketAddress>> address,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             ChannelGroup channels,
             Executor decoders) {
         this.loop = loop;
@@ -170,7 +170,7 @@ final class Link {
                     @Override
                     protected void initChannel(Channel opened) {
                         channels.add(opened);
-                        PeerTransport.beginPipeline(opened, tls);
+                        PeerTransport.beginPipeline(opened, tls == null ? null : tls.get());
                         writer = FrameWriter.of(opened, goneBytes -> unsentBytes.addAndGet(-goneBytes));
                         watch = new SilenceWatch(
                                 opened,

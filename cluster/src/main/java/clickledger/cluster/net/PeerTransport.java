@@ -16,6 +16,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -58,8 +59,12 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
-    /** Both ends of mutual TLS. */
-    public record Tls(SslContext server, SslContext client) {}
+    /** Both ends of mutual TLS. They are asked for anew for each connection. */
+    public interface Tls {
+        SslContext server();
+
+        SslContext client();
+    }
 
     /** A node's new machine gets connections of its own. */
     private record Route(Member member, int generation, Request.Lane lane) {}
@@ -151,6 +156,12 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 .isPresent();
     }
 
+    /** Makes every peer show its certificate again, on a new connection. */
+    public void dropConnections() {
+        // Closing the group, even in part, would close all later connections too.
+        var _ = channels.disconnect(ChannelMatchers.isNonServerChannel());
+    }
+
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
@@ -186,7 +197,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 laneThreads.apply(route.lane()).orElseGet(threads::next),
                 directory.hello(clusterId, member.id()),
                 () -> lookUp(member),
-                tls == null ? null : tls.client(),
+                tls == null ? null : tls::client,
                 channels,
                 decoders);
     }

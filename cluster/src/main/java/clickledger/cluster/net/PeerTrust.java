@@ -7,8 +7,10 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
@@ -20,6 +22,27 @@ import javax.net.ssl.X509TrustManager;
  */
 record PeerTrust(List<X509Certificate> authorities, X509Certificate own, InstantSource wallClock)
         implements X509TrustManager {
+    /** The authority by which a peer would accept that chain at both ends of a connection, while it is valid. */
+    static Optional<X509Certificate> signerAmong(List<X509Certificate> authorities, List<X509Certificate> chain) {
+        Instant valid = Collections.max(
+                chain.stream().map(each -> each.getNotBefore().toInstant()).toList());
+        return authorities.stream()
+                .filter(authority -> new PeerTrust(List.of(authority), chain.getFirst(), InstantSource.fixed(valid))
+                        .accepts(chain.toArray(X509Certificate[]::new)))
+                .findFirst();
+    }
+
+    private boolean accepts(X509Certificate[] chain) {
+        try {
+            // TLS 1.3 names no kind of key exchange.
+            checkClientTrusted(chain, "UNKNOWN");
+            checkServerTrusted(chain, "UNKNOWN");
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
+    }
+
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         judgeOf(chain[0]).checkClientTrusted(chain, authType);

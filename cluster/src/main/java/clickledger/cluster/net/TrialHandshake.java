@@ -8,21 +8,20 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.File;
+import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 
 /** Shakes hands in memory, since a key that is not its certificate's loads without an error and fails only at the client. */
 final class TrialHandshake {
     private TrialHandshake() {}
 
-    static void require(File certificate, File key) throws SSLException {
+    static void require(SslContext context, Path certificate, Path key) throws SSLException {
         // Whom to trust is up to the real clients. The signature is checked all the same.
         EmbeddedChannel client = channel(SslContextBuilder.forClient()
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .endpointIdentificationAlgorithm(null)
                 .build());
-        EmbeddedChannel server =
-                channel(SslContextBuilder.forServer(certificate, key).build());
+        EmbeddedChannel server = channel(context);
         try {
             while (!client.outboundMessages().isEmpty()) {
                 pass(client, server);

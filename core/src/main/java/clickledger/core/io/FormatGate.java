@@ -75,6 +75,10 @@ public enum FormatGate {
     // Files, backups and tokens
     /** Old files may leave the replicas for two buckets. */
     OFFLOAD(3),
+    /** A token may expire. An older node would honour it for ever. */
+    EXPIRING_TOKENS(3),
+    /** A node tells which authorities it trusts, and why it refuses renewed certificates. */
+    CERTIFICATES_IN_USE(3),
     /** The role for backups, and the request for a node's report on them. */
     BACKUP_TO_BUCKET(3);
 

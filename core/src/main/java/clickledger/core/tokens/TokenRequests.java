@@ -13,8 +13,18 @@ public final class TokenRequests {
 
     /** Fails with {@code CONFLICT} if a token with another hash has the name, or if there is no room. */
     @Format("tokens.create")
-    public record Create(String name, Role role, @Nullable Long advertiserId, String sha256, String by)
-            implements Request<Token> {}
+    public record Create(
+            String name,
+            Role role,
+            @Nullable Long advertiserId,
+            String sha256,
+            String by,
+            @Since(3) @Nullable Long expiresAtMs)
+            implements Request<Token> {
+        public Create(String name, Role role, @Nullable Long advertiserId, String sha256, String by) {
+            this(name, role, advertiserId, sha256, by, null);
+        }
+    }
 
     /**
      * Fails with {@code NOT_FOUND} if no token has the name, and with {@code CONFLICT} for the last operator's.

@@ -48,7 +48,7 @@ public final class TokenTable implements Concern {
     private final long limit;
     private final List<Token> changes = new ArrayList<>();
     private final NavigableMap<String, Token> byName = new TreeMap<>();
-    private final Set<String> workingOperators = new HashSet<>();
+    private final Set<String> lastingOperators = new HashSet<>();
 
     /** The names of the tokens that a restore has brought, until an operator accepts or revokes them. */
     private final Set<String> suspended = new HashSet<>();
@@ -209,7 +209,15 @@ public final class TokenTable implements Concern {
     private Entry creation(Create request, Token.Act act) {
         requireUnrevoked(request.by());
         return new Created(
-                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null), limit);
+                new Token(
+                        request.name(),
+                        request.role(),
+                        request.advertiserId(),
+                        request.sha256(),
+                        act,
+                        null,
+                        request.expiresAtMs()),
+                limit);
     }
 
     /** The node that asks may have missed the revocation. One of {@code admin} may be that of a restored cluster's old token. */
@@ -252,7 +260,7 @@ public final class TokenTable implements Concern {
 
     private boolean isLastOperator(String name, String adminSha256) {
         return Stream.concat(
-                        workingOperators.stream().filter(operator -> !suspended.contains(operator)),
+                        lastingOperators.stream().filter(operator -> !suspended.contains(operator)),
                         Stream.of(admin(adminSha256))
                                 .filter(admin -> admin.revoked() == null)
                                 .map(Token::name))
@@ -264,7 +272,9 @@ public final class TokenTable implements Concern {
     }
 
     private static Refusal lastOperator(String name) {
-        return new Refusal(Refusal.Code.CONFLICT, name + " is the last operator token; create another one first");
+        return new Refusal(
+                Refusal.Code.CONFLICT,
+                name + " is the last operator token that never expires; create another one first");
     }
 
     private Token admin(String sha256) {
@@ -286,7 +296,7 @@ public final class TokenTable implements Concern {
         }
         long most = Math.max(LEAST_LIMIT, entry.limit());
         // The last operator token can't be revoked until there is another.
-        boolean isNeededToRevoke = entry.limit() > 0 && token.role() == Role.OPERATOR && workingOperators.size() < 2;
+        boolean isNeededToRevoke = entry.limit() > 0 && token.isLastingOperator() && lastingOperators.size() < 2;
         return byName.size() < most || isNeededToRevoke
                 ? put(token)
                 : new Refusal(
@@ -322,10 +332,10 @@ public final class TokenTable implements Concern {
             suspended.remove(token.name());
         }
         byName.put(token.name(), token);
-        if (token.role() == Role.OPERATOR && token.revoked() == null) {
-            workingOperators.add(token.name());
+        if (token.isLastingOperator()) {
+            lastingOperators.add(token.name());
         } else {
-            workingOperators.remove(token.name());
+            lastingOperators.remove(token.name());
         }
         return token;
     }

@@ -162,6 +162,11 @@ final class Dispatcher {
 
         Caller caller = route.diagnoses() ? authenticator.identifyToDiagnose(token) : authenticator.identify(token);
         if (caller == null) {
+            Authenticator.Expiry expiry = authenticator.expiry(token);
+            if (expiry != null) {
+                exchange.stranger = "the expired token " + expiry.name();
+                throw new Problem(401, "unauthorized", "the token expired at " + expiry.at() + "; ask for a new one");
+            }
             String name = authenticator.revokedName(token);
             exchange.stranger = name == null ? "an unknown token" : "the revoked token " + name;
             throw new Problem(401, "unauthorized", "the token is unknown or revoked");

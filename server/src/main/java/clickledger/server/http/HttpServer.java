@@ -41,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_WAITING_HANDSHAKES = 1_024 * THREADS;
 
     private final HttpLimits limits;
-    private final @Nullable SslContext tls;
+    private final @Nullable Supplier<SslContext> tls;
     private final ExecutorService largeBodies = pool("http-large-", MAX_WAITING_LARGE_BODIES);
     /** A handshake takes as long as dozens of requests, and they come in thousands when another node fails. */
     private final ExecutorService handshakes = pool("http-tls-", MAX_WAITING_HANDSHAKES);
@@ -70,7 +70,8 @@ public final class HttpServer implements AutoCloseable {
     public record Service(List<Route> routes, Authenticator authenticator, Observer observer, Supplier<Tempo> tempo) {}
 
     /** Listens once this returns. */
-    public HttpServer(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service) {
+    public HttpServer(
+            InetSocketAddress address, @Nullable Supplier<SslContext> tls, HttpLimits limits, Service service) {
         this.limits = limits;
         this.tls = tls;
         table = new ConnectionTable(limits.connections());
@@ -172,7 +173,7 @@ public final class HttpServer implements AutoCloseable {
         if (tls == null) {
             SharedBuffer.serveReadsOf(channel);
         } else {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
+            channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
         }
         channel.pipeline().addLast(new HttpResponseEncoder());
         Connection connection = new Connection(channel, seat, dispatcher, pipelines, limits);

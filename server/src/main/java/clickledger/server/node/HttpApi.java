@@ -48,6 +48,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ public final class HttpApi implements AutoCloseable {
     /** Listens once this returns. */
     public HttpApi(
             InetSocketAddress address,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             HttpLimits limits,
             NodeServices node,
             TokenCache.Config tokenConfig,
@@ -83,7 +84,7 @@ public final class HttpApi implements AutoCloseable {
     /** Starts with limits that fit the heap. {@code moreRoutes} are those that need more than {@link NodeServices}. */
     public static HttpApi start(
             InetSocketAddress address,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             NodeServices node,
             TokenCache.Config tokenConfig,
             UnaryOperator<Authenticator> moreTokens,

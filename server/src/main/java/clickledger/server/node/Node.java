@@ -17,8 +17,8 @@ import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.migration.FolderMigration;
-import clickledger.cluster.net.Certificates;
 import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.NodeTls;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
@@ -104,12 +104,9 @@ public final class Node implements AutoCloseable {
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
 
-        PeerTransport transport = own(new PeerTransport(
-                config.nodeId(),
-                config.spec().clusterId(),
-                directory,
-                Certificates.forPeers(config, environment.wallClock()),
-                machine));
+        NodeTls tls = NodeTls.of(config, environment.wallClock());
+        PeerTransport transport =
+                own(new PeerTransport(config.nodeId(), config.spec().clusterId(), directory, tls, machine));
 
         // Finding the formats takes a moment, which would otherwise stall the first connection.
         LOG.debug("{} formats are known", FormatCatalog.all().size());
@@ -134,11 +131,7 @@ public final class Node implements AutoCloseable {
         RaftHost host = replication.host();
         Retention retention = own(Retention.start(config, coldLabel, router, host));
         own(SideDisks.start(config, transport, retention::absence));
-        CertificateWatch.start(
-                Certificates.shownToClients(config),
-                () -> peers.clock().status().wallMs(),
-                machine.loop(),
-                transport);
+        CertificateWatch.start(tls, () -> peers.clock().status().wallMs(), machine.loop(), transport, directory);
         BooleanSupplier leads = () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId();
         own(ContinuousBackup.start(config, transport, router, leads));
         own(OffloadService.start(
@@ -158,15 +151,16 @@ public final class Node implements AutoCloseable {
                 peers::cutOffFrom,
                 directory::allows,
                 new PrometheusRegistry());
-        CertificateWatch.reportEnd(Certificates.shownToClients(config), services.metrics());
+        CertificateWatch.reportEnd(tls, services.metrics());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),
-                Certificates.forClients(config),
+                tls == null ? null : tls.forClients(),
                 services,
                 new TokenCache.Config(
                         config.configDir(),
                         config.definition().adminTokenSha256(),
-                        config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
+                        config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED,
+                        peers.clock()::status),
                 tokens -> SignedTokens.besides(tokens, config),
                 Stream.concat(
                                 Stream.of(new SourcesRoute(services, RecountService.folderOf(config)).route()),

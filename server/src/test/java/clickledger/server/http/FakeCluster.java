@@ -6,6 +6,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -66,6 +67,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
     public final List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
+    public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
     public volatile boolean upgraded = true;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
 
@@ -97,11 +99,11 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             configDir = Files.createTempDirectory("fake-node");
             api = new HttpApi(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    tls,
+                    tls == null ? null : () -> tls,
                     limits,
                     new NodeServices(
                             spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
-                    new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
+                    new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false, () -> clock),
                     tokens -> tokens,
                     moreRoutes);
         } catch (IOException e) {

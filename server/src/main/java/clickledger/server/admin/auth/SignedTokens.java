@@ -108,6 +108,11 @@ public final class SignedTokens implements Authenticator {
         return ordinary.revokedName(token);
     }
 
+    @Override
+    public @Nullable Expiry expiry(String token) {
+        return ordinary.expiry(token);
+    }
+
     private Caller callerOf(String token) {
         Instant now = clock.instant();
         ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));

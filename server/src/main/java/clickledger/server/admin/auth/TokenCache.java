@@ -5,6 +5,7 @@ import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -22,6 +23,7 @@ import clickledger.server.http.Problem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -65,13 +67,13 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private volatile SeenOperators operatorsAtStart;
 
     /**
-     * What it takes from the node's configuration.
+     * What it takes from its node.
      *
      * @param adminRevoked by the setting {@code admin.token}, which the node passes on to the whole cluster
      */
-    public record Config(Disk folder, byte[] adminTokenSha256, boolean adminRevoked) {
-        public Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked) {
-            this(new LocalDisk(directory), adminTokenSha256, adminRevoked);
+    public record Config(Disk folder, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
+        public Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
+            this(new LocalDisk(directory), adminTokenSha256, adminRevoked, clock);
         }
     }
 
@@ -218,7 +220,28 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                 && (!loaded || worker.elapsedMs() - confirmedMs >= FRESH_MS)) {
             throw cannotTell();
         }
-        return caller;
+        Long expiresAtMs = caller == null ? null : known.expiresAtMs.get(hash);
+        return expiresAtMs != null && hasSurelyCome(expiresAtMs) ? null : caller;
+    }
+
+    /** Whether a token with this end is no longer honoured. Wall clocks can be set back, and the cluster time lags after a stop. */
+    boolean hasCome(long endMs) {
+        return hasCome(endMs, config.clock().get());
+    }
+
+    private static boolean hasCome(long endMs, ClockStatus clock) {
+        return clock.wallMs() >= endMs || (clock.nowMs() != null && clock.nowMs() >= endMs);
+    }
+
+    /** A sender gives up on 401, so that takes both clocks: a bad time server must not cost clicks. */
+    private boolean hasSurelyCome(long endMs) {
+        ClockStatus clock = config.clock().get();
+        boolean byBoth = clock.wallMs() >= endMs && clock.nowMs() != null && clock.nowMs() >= endMs;
+        if (!byBoth && hasCome(endMs, clock)) {
+            throw Problem.unavailable("the token expires at " + Instant.ofEpochMilli(endMs)
+                    + ", and the cluster time and the machines' clocks disagree on whether that has come");
+        }
+        return byBoth;
     }
 
     /** A founder has no file yet, and must say why there is no quorum. A node that lost the file looks the same. */
@@ -238,6 +261,15 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     public @Nullable String revokedName(String token) {
         ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
         return hash.equals(adminHash) ? Token.ADMIN : copy.revokedNames.get(hash);
+    }
+
+    @Override
+    public @Nullable Expiry expiry(String token) {
+        ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
+        TokenCopy known = copy;
+        Caller owner = known.callers.get(hash);
+        Long endMs = known.expiresAtMs.get(hash);
+        return owner == null || endMs == null ? null : new Expiry(owner.name(), Instant.ofEpochMilli(endMs));
     }
 
     @Override

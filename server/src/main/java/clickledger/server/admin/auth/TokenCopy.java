@@ -1,6 +1,5 @@
 package clickledger.server.admin.auth;
 
-import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
@@ -35,10 +34,13 @@ final class TokenCopy {
     final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
     final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
 
+    /** Those that have an end. One is here before it is among the callers, and stays, so no reader finds it without its end. */
+    final Map<ByteBuffer, Long> expiresAtMs = new ConcurrentHashMap<>();
+
     /** What a restore has brought, until an operator accepts it. */
     final Map<ByteBuffer, Token> suspended = new ConcurrentHashMap<>();
 
-    /** Their names by the hashes of their tokens. Used by the worker alone. */
+    /** The names of those that never expire, by the hashes of their tokens. Used by the worker alone. */
     final SortedMap<String, String> operators = new TreeMap<>();
 
     /** A replica that is no leader is believed from this version on. */
@@ -101,13 +103,16 @@ final class TokenCopy {
     private void put(Token token) {
         ByteBuffer hash = hashOf(token);
         if (token.revoked() == null) {
+            if (token.expiresAtMs() != null) {
+                expiresAtMs.put(hash, token.expiresAtMs());
+            }
             callers.put(
                     hash,
                     new Caller(
                             token.name(),
                             token.role(),
                             Stream.ofNullable(token.advertiserId()).toList()));
-            if (token.role() == Role.OPERATOR) {
+            if (token.isLastingOperator()) {
                 operators.put(token.sha256(), token.name());
             }
         } else {

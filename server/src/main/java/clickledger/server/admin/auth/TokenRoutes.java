@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret is shown once, by the node that made it, and goes nowhere else. */
 public final class TokenRoutes {
+    public static final String NO_EXPIRY_YET = "no token can expire until the upgrade is finished";
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
     private static final long REFRESH_TIMEOUT_MS = 1_000;
 
@@ -40,21 +42,9 @@ public final class TokenRoutes {
             String createdBy,
             @Nullable Instant revokedAt,
             @Nullable String revokedBy,
-            boolean suspended) {
-
-        static TokenInfo of(Token token, boolean suspended) {
-            Token.Act revoked = token.revoked();
-            return new TokenInfo(
-                    token.name(),
-                    token.role(),
-                    idOrNull(token.advertiserId()),
-                    Instant.ofEpochMilli(token.created().atMs()),
-                    token.created().by(),
-                    revoked == null ? null : Instant.ofEpochMilli(revoked.atMs()),
-                    revoked == null ? null : revoked.by(),
-                    suspended);
-        }
-    }
+            @Nullable Instant expiresAt,
+            boolean expired,
+            boolean suspended) {}
 
     /** The nodes in {@code unreachedNodes} learn of the change within seconds of reaching the control shard. */
     record CreatedToken(String token, @JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
@@ -72,11 +62,15 @@ public final class TokenRoutes {
     /** A request for a token, as the API description shows it. */
     record NewToken(String name, Role role, @Nullable Id advertiserId) {}
 
-    /** The same, as it is read. */
+    record NewExpiringToken(
+            String name, Role role, @Nullable Id advertiserId, Instant expiresAt) {}
+
+    /** Either, as it is read. */
     record NewTokenText(
             @Nullable String name,
             @Nullable String role,
-            @Nullable String advertiserId) {}
+            @Nullable String advertiserId,
+            @Nullable String expiresAt) {}
 
     public TokenRoutes(NodeServices node, TokenCache cache) {
         this.node = node;
@@ -90,7 +84,12 @@ public final class TokenRoutes {
                 Route.post("/v1/tokens", "Create a token, and show its secret this once")
                         .audited()
                         .takes(NewToken.class)
-                        .json(CreatedToken.class, this::create),
+                        .json(CreatedToken.class, call -> create(call, false)),
+                // A node of release 0.3.0 would drop the field at the route above, and make a token for ever.
+                Route.post("/v1/expiring-tokens", "Create a token that expires, and show its secret this once")
+                        .audited()
+                        .takes(NewExpiringToken.class)
+                        .json(CreatedToken.class, call -> create(call, true)),
                 Route.get("/v1/tokens", "The tokens, revoked ones too, in order of name")
                         .paged()
                         .json(Tokens.class, this::list),
@@ -105,7 +104,7 @@ public final class TokenRoutes {
                         .json(Identity.class, call -> CompletableFuture.completedFuture(identity(call.caller()))));
     }
 
-    private CompletableFuture<CreatedToken> create(Call call) {
+    private CompletableFuture<CreatedToken> create(Call call, boolean expires) {
         NewTokenText wanted = call.json(NewTokenText.class);
         String name = checkedName(Values.required("name", wanted.name()));
         if (name.equals(Token.ADMIN)) {
@@ -126,16 +125,29 @@ public final class TokenRoutes {
             throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");
         }
         Long advertiserId = wanted.advertiserId() == null ? null : Values.id("advertiser_id", wanted.advertiserId());
+        Long expiresAtMs = expires ? checkedEndMs(Values.required("expires_at", wanted.expiresAt())) : null;
         call.noteForAudit(
-                "name " + name + ", role " + Values.nameOf(role) + (advertiserId == null ? "" : " " + advertiserId));
+                "name " + name + ", role " + Values.nameOf(role) + (advertiserId == null ? "" : " " + advertiserId)
+                        + (expiresAtMs == null ? "" : ", expires " + Instant.ofEpochMilli(expiresAtMs)));
         String secret = Secrets.create();
         String sha256 = HexFormat.of().formatHex(Secrets.sha256(secret));
         TokenRequests.Create create = new TokenRequests.Create(
-                name, role, advertiserId, sha256, call.caller().name());
+                name, role, advertiserId, sha256, call.caller().name(), expiresAtMs);
         return node.forCall(call)
                 .ask(ShardId.CONTROL, create)
                 .thenCompose(token -> tellOrOutlastAllNodes()
-                        .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token, false), unreached)));
+                        .thenApply(unreached -> new CreatedToken(secret, info(token, false), unreached)));
+    }
+
+    private long checkedEndMs(String text) {
+        long endMs = Values.timeMs("expires_at", text);
+        if (cache.hasCome(endMs)) {
+            throw Problem.invalid("expires_at " + Instant.ofEpochMilli(endMs) + " has passed already");
+        }
+        if (!node.allows(FormatGate.EXPIRING_TOKENS)) {
+            throw Problem.conflict(NO_EXPIRY_YET);
+        }
+        return endMs;
     }
 
     /** A sender gives up on 401, so nobody gets the secret while a node that missed it would give that answer. */
@@ -154,7 +166,7 @@ public final class TokenRoutes {
                         ShardId.CONTROL,
                         new TokenRequests.Revoke(name, call.caller().name(), adminSha256))
                 .thenCompose(token ->
-                        tellAllNodes().thenApply(unreached -> new RevokedToken(TokenInfo.of(token, false), unreached)));
+                        tellAllNodes().thenApply(unreached -> new RevokedToken(info(token, false), unreached)));
     }
 
     private CompletableFuture<Tokens> list(Call call) {
@@ -174,8 +186,24 @@ public final class TokenRoutes {
         Set<String> suspended = page.suspended() == null ? Set.of() : Set.copyOf(page.suspended());
         return page.tokens().stream()
                 .filter(this::isOfThisCluster)
-                .map(token -> TokenInfo.of(token, suspended.contains(token.name())))
+                .map(token -> info(token, suspended.contains(token.name())))
                 .toList();
+    }
+
+    private TokenInfo info(Token token, boolean suspended) {
+        Token.Act revoked = token.revoked();
+        Long endMs = token.expiresAtMs();
+        return new TokenInfo(
+                token.name(),
+                token.role(),
+                idOrNull(token.advertiserId()),
+                Instant.ofEpochMilli(token.created().atMs()),
+                token.created().by(),
+                revoked == null ? null : Instant.ofEpochMilli(revoked.atMs()),
+                revoked == null ? null : revoked.by(),
+                endMs == null ? null : Instant.ofEpochMilli(endMs),
+                endMs != null && cache.hasCome(endMs),
+                suspended);
     }
 
     private CompletableFuture<AcceptedTokens> acceptRestored(Call call) {

@@ -1,12 +1,19 @@
 package clickledger.server.admin.health;
 
+import clickledger.core.io.FormatGate;
+import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.cluster.net.Transport;
+import clickledger.cluster.net.Certificates;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.NodeTls;
+import clickledger.cluster.net.PeerTransport;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
-import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,47 +22,109 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells when a certificate that a node shows its clients is not valid. They hang up, so no request shows it. */
+/**
+ * Has a node take renewed certificates, and tells when it refuses them, or when the one that it shows its clients is not valid.
+ * They hang up, so no request shows that.
+ */
 public final class CertificateWatch {
     private static final Logger LOG = LoggerFactory.getLogger(CertificateWatch.class);
     private static final long INTERVAL_MS = 5000;
+    private static final long READ_FILES_EVERY_MS = 1000;
 
-    private final List<X509Certificate> chain;
+    private final @Nullable NodeTls tls;
     private final LongSupplier wallMs;
     private final NodeLoop loop;
+    private final PeerTransport transport;
+    private final Directory directory;
     private boolean told;
 
-    /** The problem follows the words "its certificate". */
+    /**
+     * What a node says of its certificates.
+     *
+     * @param problem follows the words "its certificate"
+     * @param inUse null without TLS, and for another node until an upgrade is finished
+     */
     @Format(value = "certificate.report", since = 2)
-    public record Report(@Nullable String problem) {}
+    public record Report(
+            @Nullable String problem, @Since(3) @Nullable CertificatesInUse inUse) {
+        public @Nullable String refusal() {
+            return inUse == null ? null : inUse.refusal();
+        }
+    }
+
+    /**
+     * Authorities are named by the SHA-256 of their certificates.
+     *
+     * @param signedBy the one of them that has signed its certificate for peers
+     * @param refusal why the node doesn't take what its files now hold
+     */
+    public record CertificatesInUse(
+            List<String> trusts,
+            @Nullable String signedBy,
+            @Nullable String refusal) {}
 
     /** Asks a node. */
     @Format(value = "certificate.read", since = 2)
     public record Read() implements Request<Report> {}
 
-    private CertificateWatch(List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop) {
-        this.chain = chain;
+    private CertificateWatch(
+            @Nullable NodeTls tls, LongSupplier wallMs, NodeLoop loop, PeerTransport transport, Directory directory) {
+        this.tls = tls;
         this.wallMs = wallMs;
         this.loop = loop;
+        this.transport = transport;
+        this.directory = directory;
     }
 
     /** The wall clock is the majority's, since this node's own may be wrong */
-    public static void start(List<X509Certificate> chain, LongSupplier wallMs, NodeLoop loop, Transport transport) {
-        CertificateWatch watch = new CertificateWatch(chain, wallMs, loop);
-        transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(watch.problem())));
-        loop.schedule(INTERVAL_MS, watch::check);
+    public static void start(
+            @Nullable NodeTls tls, LongSupplier wallMs, NodeLoop loop, PeerTransport transport, Directory directory) {
+        CertificateWatch watch = new CertificateWatch(tls, wallMs, loop, transport, directory);
+        transport.serve(Read.class, (from, _) -> CompletableFuture.completedFuture(watch.reportTo(from)));
+        if (tls != null) {
+            loop.schedule(INTERVAL_MS, watch::check);
+            watch.followFiles(tls);
+        }
     }
 
-    public static void reportEnd(List<X509Certificate> chain, PrometheusRegistry metrics) {
-        Gauge.builder()
+    public static void reportEnd(@Nullable NodeTls tls, PrometheusRegistry metrics) {
+        GaugeWithCallback.builder()
                 .name("clickledger_certificate_end_timestamp_seconds")
-                .help("When the first certificate of the chain that it shows clients expires; infinite without TLS.")
-                .register(metrics)
-                .set(chain.stream()
-                        .mapToDouble(certificate ->
-                                certificate.getNotAfter().toInstant().getEpochSecond())
-                        .min()
-                        .orElse(Double.POSITIVE_INFINITY));
+                .help(
+                        "When the first of the certificates that it shows clients and peers expires; infinite without TLS.")
+                .callback(gauge -> gauge.call(
+                        tls == null
+                                ? Double.POSITIVE_INFINITY
+                                : (double) tls.inUse().end().getEpochSecond()))
+                .register(metrics);
+    }
+
+    private Report reportTo(int node) {
+        if (tls == null || (node != transport.self() && !directory.allows(FormatGate.CERTIFICATES_IN_USE))) {
+            return new Report(problem(), null);
+        }
+        Certificates inUse = tls.inUse();
+        return new Report(
+                problem(),
+                new CertificatesInUse(
+                        inUse.authorities().stream()
+                                .map(Certificates::fingerprint)
+                                .toList(),
+                        inUse.signer().map(Certificates::fingerprint).orElse(null),
+                        tls.refusal()));
+    }
+
+    private void followFiles(NodeTls files) {
+        String host = directory
+                .find(transport.self())
+                .map(self -> SettingText.address(self.peerAddress()).getHostString())
+                .orElse("");
+        Instant now = Instant.ofEpochMilli(wallMs.getAsLong());
+        Futures.orLog(loop.blocking(() -> {
+                    files.renew(host, now, transport::dropConnections);
+                    return Done.DONE;
+                })
+                .whenComplete((_, _) -> loop.schedule(READ_FILES_EVERY_MS, () -> followFiles(files))));
     }
 
     private void check() {
@@ -68,27 +137,8 @@ public final class CertificateWatch {
     }
 
     private @Nullable String problem() {
-        return problem(chain, Instant.ofEpochMilli(wallMs.getAsLong()));
-    }
-
-    static @Nullable String problem(List<X509Certificate> chain, Instant now) {
-        for (X509Certificate certificate : chain) {
-            String problem = problem(certificate, now);
-            if (problem != null) {
-                return certificate.equals(chain.getFirst())
-                        ? problem
-                        : "comes with that of " + certificate.getSubjectX500Principal() + ", which " + problem;
-            }
-        }
-        return null;
-    }
-
-    private static @Nullable String problem(X509Certificate certificate, Instant now) {
-        Instant from = certificate.getNotBefore().toInstant();
-        Instant until = certificate.getNotAfter().toInstant();
-        if (now.isAfter(until)) {
-            return "expired at " + until + "; replace http.certificate, and restart the node";
-        }
-        return now.isBefore(from) ? "is not valid before " + from : null;
+        return tls == null
+                ? null
+                : Certificates.whyOutOfDate(tls.inUse().shownToClients(), Instant.ofEpochMilli(wallMs.getAsLong()));
     }
 }

@@ -174,6 +174,12 @@ final class Diagnosis {
                             .toList())
                     + "; run: clickledger set-aside resend");
         }
+        CertificateWatch.Report certificate =
+                details.certificates().get(view.member().id());
+        if (certificate != null && certificate.refusal() != null) {
+            problems.add(node + " keeps its old certificates, and may not come back from a restart: "
+                    + certificate.refusal());
+        }
         if (host.coldDiskHangs()) {
             problems.add(node + " gets no answer from its cold disk");
         }

@@ -61,11 +61,14 @@ public record Health(
             @Nullable Boolean diskLow,
             @Nullable Boolean clockAgrees,
             @Nullable Long refusedRequests,
-            List<SideDisks.Space> sideDisks) {
+            List<SideDisks.Space> sideDisks,
+            CertificateWatch.@Nullable CertificatesInUse certificates) {
 
         static NodeHealth of(Peers.NodeView view, Survey.Details details) {
             HostReport host = details.hosts().get(view.member().id());
             GatewayReport gateway = details.gateways().get(view.member().id());
+            CertificateWatch.Report certificate =
+                    details.certificates().get(view.member().id());
             return new NodeHealth(
                     view.member().id(),
                     view.state(),
@@ -76,7 +79,8 @@ public record Health(
                     host == null ? null : host.diskLow(),
                     host == null ? null : host.clockAgrees(),
                     gateway == null ? null : gateway.refusedRequests(),
-                    details.sideDisksOf(view.member().id()));
+                    details.sideDisksOf(view.member().id()),
+                    certificate == null ? null : certificate.inUse());
         }
     }
 

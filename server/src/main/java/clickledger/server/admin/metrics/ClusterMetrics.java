@@ -211,6 +211,11 @@ final class ClusterMetrics {
                 "Whether the one that it shows clients has expired, or is not valid yet.",
                 Labels.EMPTY,
                 flag(report.problem() != null));
+        samples.gauge(
+                "certificate_refused",
+                "Whether it keeps its old certificates, because its files now hold ones that would not work.",
+                Labels.EMPTY,
+                flag(report.refusal() != null));
     }
 
     private void sideDisks(SideDisks.Report report) {

@@ -112,6 +112,7 @@ class RolesTest {
             GET /v1/gap: operator
             POST /v1/gap: operator
             POST /v1/tokens: operator
+            POST /v1/expiring-tokens: operator
             GET /v1/tokens: operator
             DELETE /v1/tokens/{name}: operator
             POST /v1/restored-tokens/accept: operator

@@ -63,7 +63,9 @@ class TokenCacheTest {
 
     private TokenCache open(boolean adminRevoked) throws IOException {
         return new TokenCache(
-                shards, List::of, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
+                shards,
+                List::of,
+                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked, () -> shards.clock));
     }
 
     /** A worker whose time passes only when the test says so. The test polls. */
@@ -104,7 +106,7 @@ class TokenCacheTest {
         cache = new TokenCache(
                 shards,
                 () -> views,
-                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false),
+                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false, () -> shards.clock),
                 worker);
         leaderHas(token(null));
         cache.refresh().join();
@@ -193,7 +195,11 @@ class TokenCacheTest {
     @Test
     void refreshesShareThePagesOfALargeTable() throws IOException {
         cache.close();
-        cache = new TokenCache(shards, List::of, new TokenCache.Config(configDir, new byte[32], false), new Clocked());
+        cache = new TokenCache(
+                shards,
+                List::of,
+                new TokenCache.Config(configDir, new byte[32], false, () -> shards.clock),
+                new Clocked());
         LoneControl control = new LoneControl(FakeCluster.SPEC);
         IntStream.range(0, 22_000).forEach(i -> control.ask(creation("t" + i, "secret " + i)));
         Queue<Runnable> answers = new ArrayDeque<>();
@@ -266,6 +272,16 @@ class TokenCacheTest {
         restartInAMinority();
 
         assertThatThrownBy(() -> cache.identifyToDiagnose(secret)).isInstanceOf(Problem.class);
+    }
+
+    @Test
+    void aRestartWithNoLeaderBringsNoExpiredOperatorBack() throws IOException {
+        leaderHas(new Token("visitor", Role.OPERATOR, null, token(null).sha256(), ACT, null, FakeCluster.NOW_MS));
+        cache.refresh().join();
+
+        restartInAMinority();
+
+        assertThatThrownBy(() -> cache.identifyToDiagnose(SECRET)).isInstanceOf(Problem.class);
     }
 
     @Test
@@ -458,7 +474,8 @@ class TokenCacheTest {
                     }
                     return method.invoke(real, arguments);
                 });
-        cache = new TokenCache(shards, List::of, new TokenCache.Config(hanging, new byte[32], false));
+        cache = new TokenCache(
+                shards, List::of, new TokenCache.Config(hanging, new byte[32], false, () -> shards.clock));
         try {
             leaderHas(token(null));
             CompletableFuture<?> created = cache.refresh();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.time.ClockStatus;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.server.http.FakeCluster;
@@ -25,7 +27,14 @@ import tools.jackson.databind.JsonNode;
 /** A token's life over HTTP, with the real table behind the routes and the cache. */
 @Tag("slow")
 class TokenRoutesTest {
-    private final LoneControl control = new LoneControl(FakeCluster.SPEC);
+    private static final long END_MS = FakeCluster.NOW_MS + 3_600_000;
+
+    private final LoneControl control = new LoneControl(FakeCluster.SPEC) {
+        @Override
+        public int formatVersion() {
+            return FormatVersion.newest();
+        }
+    };
     private final FakeCluster cluster = new FakeCluster();
     private final TestClient admin = cluster.client();
 
@@ -61,6 +70,70 @@ class TokenRoutesTest {
         assertThat(acme.get("/v1/whoami").status()).isEqualTo(401);
         assertThat(revoke(admin, "acme").json()).isEqualTo(revoked);
         assertThat(create("acme", "finance").status()).isEqualTo(409);
+    }
+
+    @Test
+    void aTokenWorksUntilEitherClockShowsItsEndAndIsCalledExpiredOnceBothDo() {
+        TestClient edge = expiring("edge", "operator");
+        control.restart();
+
+        assertThat(statusAt(END_MS - 1, END_MS - 1, edge)).isEqualTo(200);
+        assertThat(admin.get("/v1/tokens").json().at("/tokens/0/expired").asBoolean())
+                .isFalse();
+        assertThat(statusAt(END_MS - 1, END_MS, edge))
+                .as("a bad time server, or a long stop")
+                .isEqualTo(503);
+        assertThat(statusAt(END_MS, END_MS - 1, edge))
+                .as("clocks that were set back")
+                .isEqualTo(503);
+        assertThat(statusAt(null, END_MS, edge)).as("a node that starts alone").isEqualTo(503);
+        assertThat(statusAt(END_MS, END_MS, edge)).isEqualTo(401);
+
+        assertThat(edge.get("/v1/health").detail()).contains("expired at 2027-01-05T13:00:00Z");
+        JsonNode listed = admin.get("/v1/tokens").json().at("/tokens/0");
+        assertThat(listed.get("expires_at").asString()).startsWith("2027-01-05T13:00:00");
+        assertThat(listed.get("expired").asBoolean()).isTrue();
+    }
+
+    @Test
+    void anOperatorTokenThatExpiresIsNoHeirOfTheLastOneAndCanBeRevokedEarly() {
+        TestClient visitor = expiring("visitor", "operator");
+
+        assertThat(revoke(visitor, "admin").detail()).contains("the last operator token that never expires");
+        assertThat(revoke(admin, "visitor").json().hasNonNull("expires_at")).isTrue();
+        assertThat(visitor.get("/v1/whoami").detail()).contains("revoked");
+    }
+
+    @Test
+    void noTokenIsMadeWithoutTheEndThatWasAskedFor() {
+        assertThat(admin.post("/v1/tokens", ending("a", "ingest", END_MS)).status())
+                .isEqualTo(400);
+        for (Object wrong : List.of("null", "\"\"", "\"2027-06-01\"", END_MS / 1000, FakeCluster.NOW_MS)) {
+            assertThat(admin.post("/v1/expiring-tokens", ending("a", "ingest", wrong))
+                            .detail())
+                    .startsWith("expires_at ");
+        }
+        cluster.upgraded = false;
+        assertThat(admin.post("/v1/expiring-tokens", ending("a", "ingest", END_MS))
+                        .status())
+                .isEqualTo(409);
+        assertThat(control.entries()).isZero();
+    }
+
+    private int statusAt(Long clusterMs, long wallMs, TestClient client) {
+        cluster.clock = new ClockStatus(clusterMs, wallMs, false, 0);
+        return client.get("/v1/whoami").status();
+    }
+
+    private TestClient expiring(String name, String role) {
+        return admin.as(admin.post("/v1/expiring-tokens", ending(name, role, END_MS))
+                .json()
+                .get("token")
+                .asString());
+    }
+
+    private static String ending(String name, String role, Object end) {
+        return "{\"name\": \"%s\", \"role\": \"%s\", \"expires_at\": %s}".formatted(name, role, end);
     }
 
     @Test
@@ -140,7 +213,9 @@ class TokenRoutesTest {
         cluster.nodes =
                 List.of(FakeCluster.node(1, Peers.State.READY, true), FakeCluster.node(2, Peers.State.DOWN, false));
         try (TokenCache cutOff = new TokenCache(
-                cluster, List::of, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false))) {
+                cluster,
+                List::of,
+                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false, () -> cluster.clock))) {
             cutOff.refresh().join();
 
             String secret = secretOf("edge", "ingest");

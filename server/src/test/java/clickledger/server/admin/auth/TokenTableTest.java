@@ -169,6 +169,9 @@ class TokenTableTest {
         assertThatThrownBy(() -> control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin")))
                 .hasMessageContaining("at most 100000 tokens");
 
+        assertThatThrownBy(() -> control.ask(new Create("visitor", Role.OPERATOR, null, "visitor's", "admin", 1L)))
+                .hasMessageContaining("at most 100000 tokens");
+
         String leaked = "admin";
         for (String heir : List.of("ops-1", "ops-2", "ops-3")) {
             control.ask(new Create(heir, Role.OPERATOR, null, heir + "'s", leaked));

@@ -1,4 +1,4 @@
-package clickledger.server.admin.health;
+package clickledger.cluster.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The chain was issued on 2027-01-08: the node's certificate for 90 days, and its issuer's for 10. */
-class CertificateWatchTest {
+class CertificateDatesTest {
     @Test
     void everyCertificateOfTheChainMustBeValid() throws IOException, CertificateException {
         try (InputStream pem = getClass().getResourceAsStream("/chain.pem")) {
@@ -20,11 +20,11 @@ class CertificateWatchTest {
                     .map(X509Certificate.class::cast)
                     .toList();
 
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-01-10T00:00:00Z")))
+            assertThat(Certificates.whyOutOfDate(chain, Instant.parse("2027-01-10T00:00:00Z")))
                     .isNull();
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-02-01T00:00:00Z")))
+            assertThat(Certificates.whyOutOfDate(chain, Instant.parse("2027-02-01T00:00:00Z")))
                     .startsWith("comes with that of CN=middle, which expired at 2027-01-18");
-            assertThat(CertificateWatch.problem(chain, Instant.parse("2027-06-01T00:00:00Z")))
+            assertThat(Certificates.whyOutOfDate(chain, Instant.parse("2027-06-01T00:00:00Z")))
                     .startsWith("expired at 2027-04-08");
         }
     }
