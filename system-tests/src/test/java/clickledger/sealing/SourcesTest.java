@@ -135,11 +135,17 @@ class SourcesTest {
 
     @Test
     void theMetricsTellOfTheLastSeal() {
+        // A request that was repeated after a 503 may have added duplicates to the day's four clicks.
+        int attempts = 4
+                + admin.read("/v1/periods/2027-01-08").at("/recount/duplicates").intValue();
         ManualCluster.eventually()
                 .untilAsserted(() -> assertThat(List.of(1, 2, 3))
                         .anySatisfy(id -> assertThat(
                                         cluster.node(id).get("/metrics").text())
-                                .contains("seal_last_attempts 4.0", "seal_last_adjustments 0.0", "rules_failed 0.0")));
+                                .contains(
+                                        "seal_last_attempts " + attempts + ".0",
+                                        "seal_last_adjustments 0.0",
+                                        "rules_failed 0.0")));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package clickledger.server.admin.health;
 
-import clickledger.core.io.FormatGate;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Certificates;
@@ -8,6 +7,7 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.NodeTls;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
