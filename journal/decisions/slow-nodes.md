@@ -81,4 +81,5 @@ Its own work probably excused it. That is not mended.
 - **Hurrying only when a link was worse than the others biased the comparison.** With loss everywhere, the node that probed most looked worst. Now any lost packet makes a node hurry.
 - **The excuse for overwork was too wide,** and **two slow nodes took turns at being avoided.** [A later check](../measurements/2027-01-08-slow-nodes-and-routing.md) traced and mended both.
 - A node that can send no data is not avoided, only not ready, so it still gets a lead at growing intervals.
-- Copies for catching up still go at the fixed `copy.rate`. The probes' times could steer them; that was not tried.
+
+The probes' times also steer [the rate of copies](rate-of-copies.md). [The targets](../measurements/slow-and-dead-machines-targets.md) are set beside their figures.

@@ -13,4 +13,6 @@ command, with its own `--me`. The servers come first, and the generators after t
 `$NETWORK_DEVICE` names the device whose packets are counted. Gather the results, one folder a machine, and give their parent to `report.py`.
 With a spare generator and `--turn`, 12 s will do. [The journal](../../measurements/release-0.4.0-machines.md) has the runs.
 
+A run's `fault` is `roll`, or one of `empty`, `replace`, `reboot`, `kill`, `starve` and `stop-and-go` for the servers in `on`, such as `1+3`. Give the generator eight cores, and 20 s of warm-up or more.
+
 After a [power cut](../../measurements/power-loss.md), the step `reboot` clears the node's run folder and starts it. `freeze.py` stops a node at a chosen file, so that a cut can be aimed.
