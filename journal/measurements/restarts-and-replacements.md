@@ -13,7 +13,7 @@ So these need five 4-core machines and a generator, in two sets:
 ## How it was measured
 
 With [the rig](../experiments/machines), five replicas, TLS and the routing client. [`tenths.patch`](../experiments/machines/tenths.patch) has the generator count slow requests by the tenth of a second, to lay beside the nodes' logs.
-A restart run is `rate=250000,reads=5000,seconds=100,fault=roll`, which stops a node every 20 s without waiting for health. Each run below was exact in 100 to 500 advertisers.
+A restart run is `rate=250000,reads=5000,seconds=100,fault=roll`, which stops a node every 20 s without waiting for health. Each run below was exact in 50 to 500 advertisers.
 
 **The hosts were too noisy to show 50 ms.** With no fault, the writes' p99 was 59 and 77 ms. Hosts took up to 1.7 cores from a server, and at times 2 from the generator.
 A server's bare round trip had a p99 of 8 to 51 ms, and its bare sync 2 to 27. The generator had four cores, where earlier runs had eight. That was a mistake.
