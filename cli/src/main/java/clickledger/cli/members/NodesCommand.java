@@ -118,7 +118,7 @@ public final class NodesCommand {
                             names = "--survivor",
                             paramLabel = "DIR",
                             description = "After most disks are lost: ask no node, and go by this copy of a surviving"
-                                    + " node's configuration folder.")
+                                    + " node's configuration folder, or of its state.dir.")
                     @Nullable
                     Path survivor,
             @Mixin Machine machine,

@@ -7,6 +7,7 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.members.Roster;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Writes a lost machine's configuration again while the cluster can decide nothing. The roster can't change then, so the new machine
@@ -32,12 +34,7 @@ final class StandIn {
                 .filter(AdminFolder::isOne)
                 .orElseThrow(() -> new ConfigException("--dir must name the admin folder"));
         Path out = machine.newFolder();
-        NodeConfig survivor = NodeConfig.read(survivorDir);
-        if (!survivor.spec()
-                .clusterId()
-                .equals(ClusterDefinition.read(admin).spec().clusterId())) {
-            throw new ConfigException(survivorDir + " is of another cluster than " + admin);
-        }
+        NodeConfig survivor = survivorIn(survivorDir, admin);
         FirstDisks founding = FirstDisks.read(new LocalDisk(survivorDir))
                 .filter(FirstDisks::agreed)
                 .orElseThrow(() -> new ConfigException(
@@ -57,5 +54,23 @@ final class StandIn {
         SeenTokens.forget(new LocalDisk(out));
         common.output.progress(
                 "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());
+    }
+
+    /** The folder is a copy of a state folder, with or without the configuration. */
+    private static NodeConfig survivorIn(Path folder, Path admin) throws IOException {
+        ClusterDefinition cluster = ClusterDefinition.read(admin);
+        Optional<String> ofStateAlone = NodeConfig.isIn(folder) ? Optional.empty() : NodeFiles.clusterOf(folder);
+        NodeConfig survivor = ofStateAlone.isPresent()
+                ? new NodeConfig(folder, cluster, new Settings(Map.of(), Setting.OF_NODE))
+                : NodeConfig.read(folder);
+        if (!ofStateAlone
+                .orElse(survivor.spec().clusterId())
+                .equals(cluster.spec().clusterId())) {
+            throw new ConfigException(folder + " is of another cluster than " + admin);
+        }
+        if (survivor.keepsStateApart()) {
+            throw new ConfigException("--survivor must name a copy of that node's state.dir, " + survivor.stateDir());
+        }
+        return survivor;
     }
 }

@@ -18,8 +18,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * One node's configuration folder: the cluster's definition and the node's own settings. It is kept apart from the
- * data, so that it can vouch for a disk's identity.
+ * One node's configuration folder: the cluster's definition and the node's own settings.
  */
 public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
     private static final long MIN_HEAP_BYTES = 256L << 20;
@@ -133,6 +132,21 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
                 .toAbsolutePath()
                 .resolve(settings.get(Setting.DATA_DIR))
                 .normalize();
+    }
+
+    /** Where the node keeps what outlives its data disk, and vouches for it: {@code state.dir}, or the configuration folder. */
+    public Path stateDir() {
+        return settings.find(Setting.STATE_DIR)
+                .map(given -> configDir.toAbsolutePath().resolve(given).normalize())
+                .orElse(configDir);
+    }
+
+    /** Whether the node only reads its configuration folder. */
+    public boolean keepsStateApart() {
+        return !stateDir()
+                .toAbsolutePath()
+                .normalize()
+                .equals(configDir.toAbsolutePath().normalize());
     }
 
     public ClusterSpec spec() {

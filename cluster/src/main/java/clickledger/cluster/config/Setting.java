@@ -38,6 +38,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Integer> NODE_ID = number("node.id", "", 1, MAX_NODE_ID);
     public static final Setting<Integer> NODE_GENERATION = number("node.generation", "0", 0, 1_000_000);
     public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", "", "a folder", Path::of);
+    public static final Setting<Path> STATE_DIR = new Setting<>("state.dir", "", "a folder", Path::of);
     public static final Setting<InetSocketAddress> HTTP_LISTEN = address("http.listen");
     public static final Setting<InetSocketAddress> PEER_LISTEN = address("peer.listen");
     public static final Setting<TlsEnd> HTTP_TLS = choice("http.tls", "node", TlsEnd.class);
@@ -90,6 +91,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
             NODE_ID,
             NODE_GENERATION,
             DATA_DIR,
+            STATE_DIR,
             HTTP_LISTEN,
             PEER_LISTEN,
             HTTP_TLS,

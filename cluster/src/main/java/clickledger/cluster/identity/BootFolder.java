@@ -30,6 +30,7 @@ public final class BootFolder {
                 .toAbsolutePath()
                 .normalize();
         if (parent.startsWith(config.dataDir())
+                || parent.startsWith(config.stateDir())
                 || parent.startsWith(config.configDir().toAbsolutePath().normalize())) {
             throw unusable(parent, "a copy of the node's folders would hold it");
         }

@@ -33,9 +33,9 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final NodeLoop loop;
     private final Guests guests;
 
-    public LocalMachine(Path dataDir, Path configDir, Path bootDir, InstantSource wallClock) {
+    public LocalMachine(Path dataDir, Path stateDir, Path bootDir, InstantSource wallClock) {
         data = new LocalDisk(dataDir);
-        config = new LocalDisk(configDir);
+        config = new LocalDisk(stateDir);
         boot = new LocalDisk(bootDir);
         this.wallClock = wallClock;
         // Few, so that messages which arrive together are read in one wake-up.

@@ -13,7 +13,7 @@ public interface Machine {
     /** The data folder. */
     Disk data();
 
-    /** The configuration folder, which outlives the data disk and vouches for it. */
+    /** The state folder, by default that of the configuration. It outlives the data disk and vouches for it. */
     Disk config();
 
     /** A folder that outlives the process, but no reboot, and that no copy of the machine's disks has. */

@@ -74,7 +74,7 @@ public final class RosterCopy {
 
     /** The last roster that the node has heard of. */
     public static Roster read(NodeConfig config) throws IOException {
-        return read(config, new LocalDisk(config.configDir()));
+        return read(config, new LocalDisk(config.stateDir()));
     }
 
     private static Roster read(NodeConfig config, Disk disk) throws IOException {

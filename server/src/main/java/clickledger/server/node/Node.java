@@ -1,7 +1,6 @@
 package clickledger.server.node;
 
 import clickledger.cluster.backup.ContinuousBackup;
-import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.cold.ColdLabel;
@@ -91,16 +90,15 @@ public final class Node implements AutoCloseable {
     }
 
     private void startParts(NodeConfig config, Environment environment) throws IOException {
-        own(FolderLock.take(
-                config.configDir().resolve("lock"), "another process runs the node of " + config.configDir()));
+        own(StateFolder.lock(config));
         own(DataFolder.take(config, data -> {
             DiskLabel.requireOwn(config, data);
-            NodeFiles.claim(config);
-            FolderMigration.run(config, new LocalDisk(config.configDir()), data);
+            StateFolder.enter(config);
+            FolderMigration.run(config, new LocalDisk(config.stateDir()), data);
         }));
         ColdLabel coldLabel = ColdLabel.open(config);
         LocalMachine machine = own(
-                new LocalMachine(config.dataDir(), config.configDir(), BootFolder.of(config), environment.wallClock()));
+                new LocalMachine(config.dataDir(), config.stateDir(), BootFolder.of(config), environment.wallClock()));
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
 
@@ -157,7 +155,7 @@ public final class Node implements AutoCloseable {
                 tls == null ? null : tls.forClients(),
                 services,
                 new TokenCache.Config(
-                        config.configDir(),
+                        config.stateDir(),
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED,
                         peers.clock()::status),

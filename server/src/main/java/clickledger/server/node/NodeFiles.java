@@ -2,6 +2,7 @@ package clickledger.server.node;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.files.cold.ColdLabel;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
@@ -19,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a running node writes beside its configuration. None of it names its cluster, and it is left behind when a new
+ * What a running node writes to its {@link StateFolder}. None of it names its cluster, and it is left behind when a new
  * cluster's folder is copied over the old one.
  */
 public final class NodeFiles {
@@ -27,6 +28,8 @@ public final class NodeFiles {
     private static final String OWNER_FILE = "owner";
     private static final String ROSTER = "roster";
     private static final String ROSTER_OWNER_FILE = "roster.owner";
+    private static final String SEEN_TOKENS = "seen-tokens";
+    private static final String SEEN_OPERATORS = "seen-operators";
     private static final int FORMAT = 1;
     private static final List<String> OF_ANY_NODE = List.of(
             "clock",
@@ -34,20 +37,40 @@ public final class NodeFiles {
             "progress.marks",
             "progress.marks.0.2.0",
             "peers.marks",
-            "seen-operators",
+            SEEN_OPERATORS,
             "seen-cut-off");
 
     /** The folder of a node that joins later comes with its own. */
-    private static final List<String> OF_A_FOUNDER = List.of(ROSTER, "seen-tokens");
+    private static final List<String> OF_A_FOUNDER = List.of(ROSTER, SEEN_TOKENS);
 
     @Format(value = "node.files-owner", since = 2)
     private record Owner(String clusterId) {}
 
     private NodeFiles() {}
 
+    /** The owner comes last, since it vouches for the others. */
+    static List<String> all() {
+        return Stream.of(OF_ANY_NODE, OF_A_FOUNDER, List.of(ColdLabel.NOTE_FILE, ROSTER_OWNER_FILE, OWNER_FILE))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    static boolean vouchesForTokens(String name) {
+        return name.equals(SEEN_TOKENS) || name.equals(SEEN_OPERATORS);
+    }
+
+    static boolean isClaimed(Path folder) {
+        return Files.exists(folder.resolve(OWNER_FILE));
+    }
+
+    /** The id of the cluster whose node has kept its state in the folder. */
+    public static Optional<String> clusterOf(Path folder) throws IOException {
+        return owner(new LocalDisk(folder)).map(Owner::clusterId);
+    }
+
     /** Sets another cluster's files aside, and notes that those from now on are this one's. */
     static void claim(NodeConfig config) throws IOException {
-        Disk folder = new LocalDisk(config.configDir());
+        Disk folder = new LocalDisk(config.stateDir());
         Owner own = new Owner(config.spec().clusterId());
         Owner found = owner(folder).orElse(null);
         if (found == null) {
@@ -56,14 +79,14 @@ public final class NodeFiles {
                 SmallFile.write(folder, OWNER_FILE, FORMAT, own);
             } catch (IOException e) {
                 // A node starts with a full configuration disk too.
-                LOG.warn("cannot note the cluster in {}: {}", config.configDir(), e.toString());
+                LOG.warn("cannot note the cluster in {}: {}", config.stateDir(), e.toString());
             }
         } else if (!found.equals(own)) {
-            Path aside = config.configDir().resolve("of-cluster-" + found.clusterId());
+            Path aside = config.stateDir().resolve("of-cluster-" + found.clusterId());
             LOG.warn("moving what a node of another cluster has left to {}", aside);
             Durable.createDirectories(aside);
-            for (String name : present(config)) {
-                Durable.move(config.configDir().resolve(name), aside.resolve(name));
+            for (String name : present(config, config.stateDir())) {
+                Durable.move(config.stateDir().resolve(name), aside.resolve(name));
             }
             SmallFile.write(folder, OWNER_FILE, FORMAT, own);
         }
@@ -74,12 +97,14 @@ public final class NodeFiles {
      * release's files, which have no owner, so that a start would take them for its own.
      */
     public static Optional<FirstDisks> firstDisks(NodeConfig config) throws IOException {
-        Disk folder = new LocalDisk(config.configDir());
+        Disk folder = new LocalDisk(config.stateDir());
         Optional<Owner> owner = owner(folder);
-        List<String> left = present(config);
-        if (owner.isEmpty() && !left.isEmpty()) {
-            throw new ConfigException(config.configDir() + " holds files that a node wrote before ("
-                    + String.join(", ", left) + "); a restore needs the folder from init alone");
+        for (Path place : List.of(config.stateDir(), config.configDir())) {
+            List<String> left = present(config, place);
+            if (owner(new LocalDisk(place)).isEmpty() && !left.isEmpty()) {
+                throw new ConfigException(place + " holds files that a node wrote before (" + String.join(", ", left)
+                        + "); a restore needs the folder from init alone");
+            }
         }
         return owner.equals(Optional.of(new Owner(config.spec().clusterId())))
                 ? FirstDisks.read(folder)
@@ -101,9 +126,9 @@ public final class NodeFiles {
                 && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()))
                 && !SmallFile.readUnlessDamaged(folder, ROSTER_OWNER_FILE, FORMAT, Owner.class)
                         .equals(Optional.of(own))) {
-            Path aside = config.configDir().resolve(ROSTER + ".unowned");
+            Path aside = config.stateDir().resolve(ROSTER + ".unowned");
             LOG.warn("moving a list of nodes that may be another cluster's to {}", aside);
-            Durable.move(config.configDir().resolve(ROSTER), aside);
+            Durable.move(config.stateDir().resolve(ROSTER), aside);
         }
     }
 
@@ -112,9 +137,9 @@ public final class NodeFiles {
                 && config.definition().founders().stream().anyMatch(member -> member.id() == config.nodeId());
     }
 
-    private static List<String> present(NodeConfig config) {
+    private static List<String> present(NodeConfig config, Path folder) {
         return Stream.concat(OF_ANY_NODE.stream(), isFounder(config) ? OF_A_FOUNDER.stream() : Stream.empty())
-                .filter(name -> Files.exists(config.configDir().resolve(name)))
+                .filter(name -> Files.exists(folder.resolve(name)))
                 .toList();
     }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * folder with a random name, which the node notes on another disk. For one thread at a time, and its calls block.
  */
 public final class ColdLabel {
+    public static final String NOTE_FILE = "cold.label";
+
     private static final String PREFIX = "disk-";
 
     private final Path coldDir;
@@ -48,8 +50,8 @@ public final class ColdLabel {
     /** Before any replica starts, since a repair replaces the links that lead nowhere. It doesn't touch the cold disk. */
     public static ColdLabel open(NodeConfig config) throws IOException {
         // A cold folder within the data folder is emptied with it.
-        Path home = config.coldDir().startsWith(config.dataDir()) ? config.dataDir() : config.configDir();
-        ColdLabel label = new ColdLabel(config.coldDir(), home.resolve("cold.label"));
+        Path home = config.coldDir().startsWith(config.dataDir()) ? config.dataDir() : config.stateDir();
+        ColdLabel label = new ColdLabel(config.coldDir(), home.resolve(NOTE_FILE));
         if (Files.exists(label.note)) {
             String noted = new String(Files.readAllBytes(label.note), UTF_8);
             label.sign = noted.isEmpty() ? null : Path.of(noted.replace('\0', '_'));

@@ -29,7 +29,7 @@ public final class SideDisks implements AutoCloseable {
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("side-disks").daemon().factory());
-    private final Path configDir;
+    private final Path stateDir;
     private final Path coldDir;
     private final long reserveBytes;
     private volatile List<Space> spaces = List.of();
@@ -51,7 +51,7 @@ public final class SideDisks implements AutoCloseable {
     public record Read() implements Request<Report> {}
 
     private SideDisks(NodeConfig config) {
-        configDir = config.configDir().toAbsolutePath();
+        stateDir = config.stateDir().toAbsolutePath();
         coldDir = config.dataDir()
                 .resolve(config.settings().get(Setting.COLD_DIR))
                 .normalize();
@@ -72,7 +72,7 @@ public final class SideDisks implements AutoCloseable {
     }
 
     private void measure() {
-        long configFree = configDir.toFile().getUsableSpace();
+        long configFree = stateDir.toFile().getUsableSpace();
         // The cold folder is made when its first file comes, on the disk of its nearest parent.
         File cold = coldDir.toFile();
         while (!cold.exists() && cold.getParentFile() != null) {
@@ -81,7 +81,7 @@ public final class SideDisks implements AutoCloseable {
         long coldFree = cold.getUsableSpace();
         long leastCold = Math.max(1, Math.min(reserveBytes, cold.getTotalSpace() / SMALL_DISK_DIVISOR));
         spaces = List.of(
-                new Space(Use.CONFIG, configDir.toString(), configFree, configFree < LEAST_CONFIG_BYTES),
+                new Space(Use.CONFIG, stateDir.toString(), configFree, configFree < LEAST_CONFIG_BYTES),
                 new Space(Use.COLD, coldDir.toString(), coldFree, coldFree < leastCold));
     }
 }

@@ -1,0 +1,4 @@
+{{- define "clickledger.labels" -}}
+app.kubernetes.io/name: clickledger
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
