@@ -24,11 +24,13 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
     /** Three nodes and their clients. */
     private static final int CORES = 4;
 
-    private static final double LEAST_SHARE = 0.7;
-    private static final Duration PROBE = Duration.ofMillis(100);
+    private static final double LEAST_SHARE = 0.75;
 
-    /** Lets the load of the last one show. */
-    private static final Duration PAUSE = Duration.ofMillis(900);
+    /** A single one would soon find a lull. Their pauses also let the load of the last test show. */
+    private static final int PROBES = 5;
+
+    private static final Duration PROBE = Duration.ofMillis(60);
+    private static final Duration PAUSE = Duration.ofMillis(340);
 
     private static final Lock TURN = new ReentrantLock(true);
     private static final AtomicInteger RUNNING = new AtomicInteger();
@@ -62,8 +64,7 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
             while (RUNNING.get() > 0) {
                 // Tests that wait for the archive use no cores yet, and would then all start at once.
                 var _ = QuickStart.NODE;
-                Thread.sleep(PAUSE);
-                if (coresGiven() >= LEAST_SHARE * CORES) {
+                if (hasCores()) {
                     break;
                 }
             }
@@ -72,6 +73,15 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
             TURN.unlock();
         }
         store.put(WaitsForCores.class, (AutoCloseable) RUNNING::decrementAndGet);
+    }
+
+    private static boolean hasCores() throws InterruptedException {
+        double sum = 0;
+        for (int probe = 0; probe < PROBES; probe++) {
+            Thread.sleep(PAUSE);
+            sum += coresGiven();
+        }
+        return sum / PROBES >= LEAST_SHARE * CORES;
     }
 
     /** It asks by using them, which also accounts for quotas, for a busy host, and for work that gives way. */
