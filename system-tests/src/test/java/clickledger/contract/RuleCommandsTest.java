@@ -226,7 +226,7 @@ class RuleCommandsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            counts 17 --by-ad --step day                       | takes no --step
+            counts 17 --by-ad --step minute                    | listed by hour, day or month
             counts 17 --csv --json                             | not both
             void --source a --from 0 --to 0 --zone Asia/Tokyo  | --zone is for files
             void a.csv --all                                   | only with --retract
