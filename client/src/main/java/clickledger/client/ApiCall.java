@@ -77,7 +77,7 @@ final class ApiCall extends Retried<Response> {
     @Override
     boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
         metSilence |= failure instanceof NoAnswerException;
-        if (!lastTry && worthRepeating(response, failure) && !hasOutageLasted()) {
+        if (!lastTry && worthRepeating(response, failure) && !hasOutageLasted(response)) {
             obstacle = response != null
                     ? ApiException.explain(response)
                     : String.valueOf(Objects.requireNonNull(failure).getMessage());
@@ -96,8 +96,11 @@ final class ApiCall extends Retried<Response> {
         result.completeExceptionally(new ApiException(0, why));
     }
 
-    private boolean hasOutageLasted() {
-        if (!nodes.areMostDown()) {
+    private boolean hasOutageLasted(@Nullable Response response) {
+        // A machine that has been removed or replaced still answers, but will never serve.
+        boolean isShutOut =
+                response != null && "shut_out".equals(ApiException.of(response).code());
+        if (!isShutOut && !nodes.areMostDown()) {
             outageSeenNs = null;
             return false;
         }

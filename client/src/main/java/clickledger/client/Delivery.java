@@ -39,7 +39,7 @@ final class Delivery extends Retried<BatchResult> {
     private static final Set<String> PASSING_REJECTIONS =
             Set.of("too_old", "in_future", "ambiguous", "too_many_waiting", "period_full");
 
-    private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable");
+    private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable", "shut_out");
 
     /** A part twice as large as one that took this long is still far from a node's time for a body. */
     private static final Duration QUICK_PART = Duration.ofSeconds(1);

@@ -51,6 +51,15 @@ class PatienceTest {
         }
     }
 
+    @Test
+    void soIsAMachineThatHasLeftItsCluster() throws IOException {
+        Answer removed = new Answer(503, "{\"code\":\"shut_out\",\"detail\":\"node 1 has been removed\"}");
+        try (StubNode node = StubNode.answering(removed);
+                ClickLedgerClient client = to(node.url()).routing(false).open()) {
+            assertThatThrownBy(() -> client.get("/v1/periods")).hasMessageContaining("has been removed");
+        }
+    }
+
     private static ClientOptions to(String... urls) {
         return ClickLedgerClient.to(urls).readTimeout(Duration.ofDays(1)).outageTimeout(Duration.ofMillis(100));
     }

@@ -116,7 +116,7 @@ final class Dispatcher {
     private void route(Exchange exchange, long declaredBytes, NetworkLoop loop, int overheadBytes) {
         String why = refusal;
         if (why != null) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, why);
+            throw new Problem(503, "shut_out", why);
         }
         RequestHead head = Objects.requireNonNull(exchange.head);
         String path = pathOf(head.uri());
