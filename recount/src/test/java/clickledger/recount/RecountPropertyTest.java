@@ -34,11 +34,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the SQL with the model, on logs whose gaps lie on the borders of the rules and a millisecond beside. */
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class RecountPropertyTest {
     private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
     private static final List<LocalDate> PERIODS =
