@@ -1,5 +1,7 @@
 # CI in ten minutes
 
+Its times, and the fixed number of system tests, are superseded by [CI on a slow machine](ci-on-a-slow-machine.md).
+
 ## The problem
 
 `.ci/run` took 32 minutes on 32 cores. Maven starts a module only after the tests of those that it depends on. So the system tests waited for

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 
 /**
  * Starts a class, or a test of a concurrent class, only when the machine has cores for one more cluster or runs no other. A fixed
- * number at a time would leave a quick machine idle and starve a slow one. See journal/decisions/parallel-ci.md.
+ * number at a time would leave a quick machine idle and starve a slow one. See journal/decisions/ci-on-a-slow-machine.md.
  */
 public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallback {
     /** Three nodes and their clients. */

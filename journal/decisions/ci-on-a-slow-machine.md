@@ -1,0 +1,40 @@
+# CI on a slow machine
+
+## The problem
+
+[CI](parallel-ci.md) ran sixteen system tests at a time on 32 cores. As the suites grew, runs had three or four timeouts, each time in other tests, and each of those
+passed alone. A slower machine then took 3,547 s and failed 14 tests.
+
+## What was measured
+
+- One fault test alone uses four cores: one for each node, and one for its clients. Sixteen ask for twice the machine, beside the unit suite and the lint.
+- The overload feeds itself. A cluster costs CPU for as long as it lives, and its clients go on making data that must later be sealed and checked. With 250 threads
+  runnable, the one that a test waits for, such as a JVM's start, gets an eighth of a core. A test of 81 s took 278.
+- Each DuckDB started 128 threads of its own, and recounts inherited a nice value. Those were faults of the product, and are fixed there.
+- Nodes outside the fault tests spent 1,563 of 4,192 CPU seconds in the optimizing compiler, and most lived for a minute or two.
+
+## The options
+
+| option | result | kept |
+|---|---|---|
+| Longer limits in the tests | It hides real stalls, and the overload would still grow | no |
+| A smaller fixed number at a time | Right for one machine only. Not run | no |
+| Start a test when `/proc/stat` shows idle cores | The simulation fills them at the idle priority. Not run | no |
+| Start a test when four spinning threads get 70% of four cores for 100 ms | No timeout in 40 classes and scenarios on eight busy cores, nor any from load in a whole run. But a probe that is repeated finds a lull: a thread got 55% of a core on average | no |
+| **The mean of five probes must be 75%** (`WaitsForCores`) | It costs 2 s for each start | yes |
+| An archive of the nodes' classes (`QuickStart`) | A start took 3.6 and 4.2 s of CPU, against 6.3 to 6.5. Making it takes about 20 s | yes |
+| No optimizing compiler for short-lived nodes | Not timed alone. The tests of the release, `bench`, `demo` and `local up` still run the JVM that users do | yes |
+| No huge pages for those nodes | No gain | no |
+
+No fault test's limits, workload or seed changed. On one machine, the system suite had finished 25 of its classes after 1,080 s, with three timeouts, and was stopped.
+With the single probe and that day's changes to the product, all of it took 1,042 s. The host was busier during the first run, so the two are not a fair pair.
+
+## Wrong guesses
+
+- **The host's stolen CPU time was the cause.** It only brought on sooner what the schedule had made certain.
+- **Idle nodes would have one large cost.** Their profile is flat.
+
+## Twelve minutes
+
+That is missed. A whole run took 1,429 s, and 33,000 s of CPU: 20,300 in the system suite, 9,600 in the simulation and 2,300 in the unit suite. On 32 cores that allows no
+less than 17 minutes. No schedule helps, and the profiles of the nodes and [the simulation](cheaper-simulation.md) are flat. What is left is fewer seeds or more machines.
