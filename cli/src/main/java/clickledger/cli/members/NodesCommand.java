@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,8 +188,11 @@ public final class NodesCommand {
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        try (ClickLedgerClient client = cluster.client().open()) {
-            output.report(client.postRepeatable(NodeProgress.PATH + "/" + id + "/trust", Map.of()), answer -> {
+        // The operator vouches for the disk as it is now. A repeated or late request could reach one that was put back
+        // since.
+        try (ClickLedgerClient client =
+                cluster.client().readTimeout(Duration.ofSeconds(15)).open()) {
+            output.report(client.post(NodeProgress.PATH + "/" + id + "/trust", Map.of()), answer -> {
                 String shards = answer.required("shards")
                         .valueStream()
                         .map(JsonNode::stringValue)
