@@ -12,7 +12,7 @@
   <properties>
     <!-- Many simulated clusters share one JVM; see junit-platform.properties and Runs. -->
     <test.forks>1</test.forks>
-    <test.jvm>-Xmx8g -XX:+UseParallelGC</test.jvm>
+    <test.jvm>-Xmx8g -XX:+UseParallelGC -XX:+UseTransparentHugePages</test.jvm>
     <skipTests>${skip.simulation}</skipTests>
   </properties>
 

@@ -9,9 +9,11 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Confirmed clicks that only one node still holds are set aside, and billed once after an operator has sent them again. */
+@Order(2)
 class ForkTest {
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 1);
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 60);

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the simulation can fail: each bug must break its invariant within the seeds that every build runs. */
+@Order(1)
 class PlantedBugTest {
     private static final int SEEDS = 1000;
     private static final int SEEDS_AT_ONCE = 8;
