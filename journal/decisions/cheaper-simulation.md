@@ -3,7 +3,11 @@
 ## The problem
 
 The simulation's CPU time had grown from 3,400 s to 6,200, and the unit suite's from 1,400 to 2,100. The aim was to halve both, with the same tests, seeds,
-schedules and checks. **That was missed:** samples of the simulation cost about a quarter less, and samples of the unit tests about 30% less.
+schedules and checks. **That was missed.** Samples of the simulation cost about a quarter less, and samples of the unit tests about 30% less.
+But in the next CI run the whole simulation took 9,640 s, and the unit suite 2,320.
+
+No whole run from before the changes ended on that machine. One of the simulation was stopped after 10,080 s, so the 6,200 s are no baseline for it, and its gain is unknown.
+Between two CI runs there, the tests of `storage` fell from 702 s to 474, and those of `cluster` from 373 to 188. Those of `recount` took about 620 s in both.
 
 ## Where the time goes
 
@@ -82,4 +86,4 @@ Of 819 such records, 769 were also in the profiled run. The other 50 have seeds 
 - **Large buffers for tiny nodes.** Neither allocating nor zeroing them shows in the profile, nor does logging.
 - **The tests that CI names as the slowest are long threads.** Most wait in the shared pool: `NinetyDaysTest` needs 32 s of CPU time. The longest outside that pool is
   `ForkTest`'s machine that starts too often for its marks, with 150 s, since each start reads the records of all earlier ones. `PlantedBugTest` needs 314 seeds
-  for one bug, eight at a time.
+  for one bug, eight at a time. These two classes now start first, which was not timed.

@@ -142,6 +142,11 @@ public final class DivergenceDetector {
         return stateOf(checkpoint).allMatch(table::isConfirmed) || replays.hasRemade(index);
     }
 
+    /** Likewise for one part of the checkpoint. */
+    public boolean isMadeTwice(long index, StateDigest part) {
+        return table.isConfirmed(part) || stored.contains(part) || replays.hasRemade(index);
+    }
+
     /** Whether this run has since made one of its digests otherwise. Only the later one is compared. */
     public boolean hasRevoked(List<StateDigest> checkpoint) {
         return checkpoint.stream().anyMatch(digest -> {

@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.files.HeldFiles;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.machine.Steps;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -103,7 +104,7 @@ final class HeldCheckpoints {
             return Steps.done();
         }
         return held.reversed().stream()
-                .filter(each -> isOverdue(each) || isMadeTwice(each))
+                .filter(each -> isOverdue(each) || (isMadeTwice(each) && (isOverdue() || statementsAreMadeTwice(each))))
                 .filter(each -> !run.detector.hasRevoked(each.digests()))
                 .findFirst()
                 .map(this::storeOrReplay)
@@ -120,6 +121,15 @@ final class HeldCheckpoints {
 
     private boolean isMadeTwice(Held one) {
         return run.detector.isMadeTwice(one.checkpoint().index(), one.digests());
+    }
+
+    /** They are written in the background, so a replica may confirm the state before it has written them. */
+    private boolean statementsAreMadeTwice(Held one) {
+        return one.digests().stream()
+                .filter(part -> part.kind() == Derived.STATEMENT
+                        && !run.detector.isMadeTwice(one.checkpoint().index(), part))
+                .noneMatch(part -> one.checkpoint().files().stream()
+                        .anyMatch(file -> file.name().equals(part.name())));
     }
 
     private boolean isOverdue(Held one) {
