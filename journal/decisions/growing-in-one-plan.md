@@ -50,7 +50,7 @@ Twenty-seven pauses of 190 ms are 5% of a growth, so they set its p99. Reading t
 | The driver looked for the seed every 20 ms or more | It begins at 8 ms |
 
 **The aim is still missed.** With all five, three growths to thirty machines had a p99 of 224, 240 and 219 ms. The slowest confirmation fell from 1.1 s, in one run before, to 0.67 s.
-We expected the usual pause to shrink too, but its median stayed at 150 to 200 ms. None was timed alone. A p99 of 100 ms needs a child that opens from the parent's log, or a gateway that answers the other clicks of a batch first. Resting between hand-overs would lower the p99 and delay as many clicks, so it was not built.
+We expected the usual pause to shrink too, but its median stayed at 150 to 200 ms. None was timed alone. A p99 of 100 ms needs a child that opens from the parent's log, or a gateway that answers the other clicks of a batch first. Resting between hand-overs would lower the p99 and delay as many clicks, so it was not built. [A trace](a-shorter-pause.md) later showed where the time went.
 
 ## How many ledger shards
 

@@ -31,4 +31,4 @@ One run of `RecountBenchmark`, on a first day of 33 million rows with two thread
 ## A head start thrown away
 
 A full day with a grace of four minutes then had 29 shards done 31 s after the cut, and was sealed at 118 s. The last shard had been moved to another node, which began afresh.
-The likely cause is that 5 s of waiting for the last segment's listing counted as a failure, though no other replica has that sooner. That wait may now last 30 s. The run was not repeated.
+The likely cause is that 5 s of waiting for the last segment's listing counted as a failure, though no other replica has that sooner. That wait may now last 30 s. [The next such day](../measurements/growing-to-thirty.md) was sealed within 55 s.

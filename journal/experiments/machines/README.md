@@ -15,4 +15,7 @@ With a spare generator and `--turn`, 12 s will do. [The journal](../../measureme
 
 A run's `fault` is `roll`, or one of `empty`, `replace`, `reboot`, `kill`, `starve` and `stop-and-go` for the servers in `on`, such as `1+3`. Give the generator eight cores, and 20 s of warm-up or more.
 
+With `fault=grow`, the servers that `init` didn't name are added with a click shard each, and start as the warm-up ends. Give `urls` the number of founders, and a warm-up of 30 s or more.
+With several generators, let `found` end before you start any run.
+
 After a [power cut](../../measurements/power-loss.md), the step `reboot` clears the node's run folder and starts it. `freeze.py` stops a node at a chosen file, so that a cut can be aimed.

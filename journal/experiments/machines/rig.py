@@ -51,7 +51,7 @@ def wipe():
 
 def start():
     given = args.cluster / f'node-{args.me + 1}'
-    if not is_server or pid() or not given.exists():
+    if not is_server or pid() or not (given.exists() or config.exists()):
         return
     if not config.exists():
         shutil.copytree(given, config)
@@ -89,6 +89,23 @@ def found():
         subprocess.run([args.program, 'status', '--dir', admin, '--wait'], check=True, timeout=60, stdout=subprocess.DEVNULL)
 
 
+def add_nodes(addresses, out, *options):
+    command = [args.program, 'nodes', 'add', *addresses, '--dir', admin, '--out', out, '--set', f'data.dir={args.work}/data', '--no-wait', *options]
+    subprocess.run(command, check=True, timeout=60, stdout=subprocess.DEVNULL)
+
+
+def grow(begin):
+    """Adds the servers that init didn't name. Each repeats its own addition, by which it gets its configuration."""
+    if args.me == len(args.servers):
+        probes.sleep_until(begin - 20)
+        add_nodes(args.servers[len(list(args.cluster.glob('node-*'))):], args.work / 'added', '--shards', str(len(args.servers)))
+    elif is_server and not config.exists():
+        probes.sleep_until(begin - 12)
+        add_nodes([args.servers[args.me]], config)
+        probes.sleep_until(begin)
+        start()
+
+
 def metrics():
     token = next(admin.glob('*token')).read_text().strip()
     request = urllib.request.Request(f'https://{args.servers[args.me]}/metrics', headers={'Authorization': 'Bearer ' + token})
@@ -104,7 +121,9 @@ def metrics():
 
 def fault(run, begin, end):
     """The faults that need no help from the network or the power supply."""
-    if run['fault'] == 'roll':
+    if run['fault'] == 'grow':
+        grow(begin)
+    elif run['fault'] == 'roll':
         probes.sleep_until(begin + (end - begin) * args.me / len(args.servers))
         stop(signal.SIGTERM)
         start()
@@ -159,6 +178,8 @@ def generate(name, run, at, begin, end):
         options += f' -agentpath:{args.profiler}=start,event=cpu,interval=2ms,threads,collapsed,file={args.results}/{name}.stacks'
     load = subprocess.Popen(list(map(str, command)), stdout=open(args.results / f'{name}.load', 'w'),
                             stderr=open(args.results / f'{name}.progress', 'w'), env={**os.environ, 'CLICKLEDGER_JAVA_OPTIONS': options})
+    if run['fault'] == 'grow':
+        grow(begin)
     seen = probes.watch(lambda: load.pid, begin, end, None, args.servers[args.me % len(args.servers)], None)
     loads.append(load)
     probes.sleep_until(end + int(run['gap']) - 8)
