@@ -65,7 +65,7 @@ It may still help the p99 just below saturation, which we did not time.
 [The median of 0.8 s](fewer-writes-less-compiling.md#what-was-not-built) was on four busy cores, and included the generator's own waits.
 
 **Overload still feeds itself.** Five of these six runs stayed under 90% of a top rate of 3 million. In them the replicas' threads took 0.9 to 1.1 µs an attempt, against 0.57 in the sixth and in the profile above.
-The clicks were 10 to 17 s behind their schedule. We suspect voids that [overtake their clicks](admission.md#voids-that-overtake-their-clicks) and must wait, but did not trace it. That is the first thing to look at next: it is worth about a core.
+The clicks were 10 to 17 s behind their schedule. We suspect voids that [overtake their clicks](admission.md#voids-that-overtake-their-clicks) and must wait, but did not trace it. [A later look](longer-retry-after.md) found that the refusals cost more.
 
 ## A roll that holds its shard
 
