@@ -133,6 +133,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Two commands set aside the same local node](2027-01-08-two-commands-retire-one-node.md)
 - [`causes.csv` spelled two click ids alike](2027-01-08-two-ids-one-spelling-in-csv.md)
 - [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)
+- [Commands gave up on a cluster that was only slow](2027-01-09-commands-gave-up-on-a-slow-cluster.md)
 
 ## Lost history and founding
 
@@ -245,6 +246,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After a restart, the status named files that had come](2027-01-08-stale-list-of-unrepaired-files.md)
 - [Replicas that had ended stayed on the heap for a minute](2027-01-09-ended-replicas-stay-on-the-heap.md)
 - [The simulated disk took a write that left no trace for a sync](2027-01-09-traceless-write-taken-for-a-sync.md)
+- [A wrong statement was copied before it was compared](2027-01-09-unconfirmed-statement-was-copied.md)
 
 ## Seals and audits
 
@@ -261,13 +263,13 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A recount on a hung disk was awaited for ever](2027-01-07-recount-that-stands-still.md)
 - [The runbook named the wrong cure for a recount with no room](2027-01-07-room-for-a-recount.md)
 - [Sealing starved on a busy machine](2027-01-07-seal-on-a-busy-machine.md)
-- [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
 - [A seal outlived the files that it carries](2027-01-07-seal-without-its-carried-files.md)
 - [One stale ledger replica stopped all sealing on four nodes](2027-01-07-stale-ledger-replica.md)
 - [Two texts with one hash stopped all sealing](2027-01-07-texts-with-one-hash.md)
 - [A node showed a withdrawn seal for over 30 s](2027-01-07-withdrawn-seal-in-the-cache.md)
 - [A replica asked for the seal of a period before the first](2027-01-08-check-before-the-first-period.md)
 - [`export` asked only seven of nine replicas](2027-01-08-export-asks-seven-of-nine.md)
+- [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
 
 ## Tests
 
@@ -379,4 +381,3 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`void --retract --verdict-id rule-N` withdrew that rule's own voids](2027-01-08-stem-withdraws-a-rules-voids.md)
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)
-- [Commands gave up on a cluster that was only slow](2027-01-09-commands-gave-up-on-a-slow-cluster.md)
