@@ -47,6 +47,8 @@ async function signIn(secret) {
   } catch (error) {
     token.forget();
     if (!(error instanceof ApiError) || error.status !== 401) throw error;
-    throw new Error(error.message.includes("expired") ? "This token has expired." : "This token is unknown or revoked.");
+    throw new Error(
+      error.message.includes("expired") ? "This token has expired." : "This token is unknown or revoked.",
+    );
   }
 }
