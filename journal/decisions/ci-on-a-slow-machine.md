@@ -21,7 +21,7 @@ passed alone. A slower machine then took 3,547 s and failed 14 tests.
 | A smaller fixed number at a time | Right for one machine only. Not run | no |
 | Start a test when `/proc/stat` shows idle cores | The simulation fills them at the idle priority. Not run | no |
 | Start a test when four spinning threads get 70% of four cores for 100 ms | No timeout in 40 classes and scenarios on eight busy cores, nor any from load in a whole run. But a probe that is repeated finds a lull: a thread got 55% of a core on average | no |
-| **The mean of five probes must be 75%** (`WaitsForCores`) | It costs 2 s for each start | yes |
+| **The mean of five probes must be 75%** (`WaitsForCores`) | A thread got 90% of a core. The system suite took 927 s and 14,600 s of CPU, against 1,042 and 20,300 with one probe, in one run each. All 4,303 tests passed | yes |
 | An archive of the nodes' classes (`QuickStart`) | A start took 3.6 and 4.2 s of CPU, against 6.3 to 6.5. Making it takes about 20 s | yes |
 | No optimizing compiler for short-lived nodes | Not timed alone. The tests of the release, `bench`, `demo` and `local up` still run the JVM that users do | yes |
 | No huge pages for those nodes | No gain | no |
@@ -36,5 +36,5 @@ With the single probe and that day's changes to the product, all of it took 1,04
 
 ## Twelve minutes
 
-That is missed. A whole run took 1,429 s, and 33,000 s of CPU: 20,300 in the system suite, 9,600 in the simulation and 2,300 in the unit suite. On 32 cores that allows no
-less than 17 minutes. No schedule helps, and the profiles of the nodes and [the simulation](cheaper-simulation.md) are flat. What is left is fewer seeds or more machines.
+That is missed. A whole run took 1,177 s, and 24,100 s of CPU: 14,600 in the system suite, 6,900 in the simulation and 2,000 in the unit suite. On 32 cores that allows no
+less than 12.5 minutes, with no core left spare. The profiles of the nodes and [the simulation](cheaper-simulation.md) are flat. What is left is fewer seeds or more machines.
