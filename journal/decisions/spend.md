@@ -59,7 +59,7 @@ Single runs on four cores of a busy shared machine. In the first table, three no
 
 - **A cold snapshot late in a full day** needs about 8 s of summing on five shards before its 4 s of pages. A follower waits those 8 s after a failover. The scan is one thread at 84 ns an
   entry. It could be split by advertiser, or a warm follower could keep the table too.
-- **A follower is as fresh as the ledger, and no fresher.** From 30,000 deltas a second a shard publishes every 9 s, and every 45 s in a storm. The load above stayed below that, and the full peak was not run.
+- **A follower is as fresh as the ledger, and no fresher.** From 30,000 deltas a second a shard publishes every 9 s, and every 45 s in a storm. The load above stayed below that, and the full peak was [run later](../measurements/spend-and-backups-at-the-peak.md).
   Publishing more often while someone follows would close the gap. It would also let a reader add entries that three replicas compute and keep for ever, which is a cost to clicks, so it was not done.
 - Confirmations were slower during the snapshot under load, with a p99 of 0.2 to 0.8 s against 0.03 to 0.18 s later. The cores were full and the nodes had just started, so the run doesn't tell
   the snapshot's share of that.

@@ -1,6 +1,6 @@
 """One run of the peak, alone or beside a reader: beside_the_peak.py plain|spend|backup WARM_UP_S SECONDS
 
-Run it in a primed checkout. `backup` needs `minio` on the PATH. The variables below change the rate, cores and port."""
+Run it in a primed checkout, with JAVA_HOME set to Java 25. `backup` needs `minio` on the PATH. The variables below change the rate, cores and port."""
 import glob, json, os, re, shutil, subprocess, sys, tempfile, threading, time, urllib.request
 from subprocess import DEVNULL, PIPE, STDOUT
 
