@@ -14,9 +14,9 @@ import clickledger.cli.local.LocalNode;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
-import clickledger.support.LastRelease;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
+import clickledger.support.Release;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -220,7 +220,7 @@ class FixtureTest {
 
     @Test
     void noNodeServesBesideOthersThatWriteFormatVersion1() throws IOException {
-        Launch earlier = LastRelease.built().launch(Launch.BRIEF.jvmOptions());
+        Launch earlier = Release.V0_3_0.built().launch(Launch.BRIEF.jvmOptions());
         LocalCluster local = unpack("format-1-undone");
         try {
             local.node(1).start(QuickStart.NODE);

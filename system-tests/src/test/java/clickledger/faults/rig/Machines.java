@@ -8,9 +8,9 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.faults.clients.Patience;
-import clickledger.support.LastRelease;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
+import clickledger.support.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 public final class Machines implements AutoCloseable {
     private final Network network = new Network();
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
-    private final Map<Integer, LastRelease> onLastRelease = new HashMap<>();
+    private final Map<Integer, Release> onEarlierRelease = new HashMap<>();
     private final Consumer<String> note;
     private final LocalCluster cluster;
     private final List<String> jvmOptions;
@@ -42,7 +42,7 @@ public final class Machines implements AutoCloseable {
         port = Ports.free();
         slotsUsed = scenario.nodes;
         cluster = scenario.creator != null
-                ? createdByLastRelease(scenario, folder)
+                ? createdByEarlierRelease(scenario, folder)
                 : LocalCluster.create(
                         folder,
                         port,
@@ -59,7 +59,7 @@ public final class Machines implements AutoCloseable {
         }
     }
 
-    private LocalCluster createdByLastRelease(Scenario scenario, Path folder) throws IOException {
+    private LocalCluster createdByEarlierRelease(Scenario scenario, Path folder) throws IOException {
         List<String> words = new ArrayList<>(List.of(
                 "local",
                 "up",
@@ -71,7 +71,7 @@ public final class Machines implements AutoCloseable {
         scenario.creator.run(words);
         LocalCluster created = LocalCluster.open(folder);
         created.kill();
-        created.nodes().forEach(node -> onLastRelease.put(node.id(), scenario.creator));
+        created.nodes().forEach(node -> onEarlierRelease.put(node.id(), scenario.creator));
         return created;
     }
 
@@ -137,11 +137,11 @@ public final class Machines implements AutoCloseable {
                 prefix.addAll(smallDisk(node).prefix());
             }
             prefix.addAll(QuickStart.ARCHIVED.prefix());
-            LastRelease last = onLastRelease.get(node);
+            Release earlier = onEarlierRelease.get(node);
             node(node)
                     .start(
-                            last != null
-                                    ? last.launch(jvmOptions)
+                            earlier != null
+                                    ? earlier.launch(jvmOptions)
                                     : new Launch(prefix, jvmOptions, TestNode.class.getName())
                                             .with(QuickStart.ARCHIVED.jvmOptions()));
         }
@@ -165,9 +165,9 @@ public final class Machines implements AutoCloseable {
     }
 
     /** From its next start the node runs that release, or with null this one. */
-    public void install(int node, LastRelease release) {
-        note(release == null ? "install this release on" : "install the last release on", node);
-        onLastRelease.put(node, release);
+    public void install(int node, Release release) {
+        note(release == null ? "install this release on" : "install " + release.number + " on", node);
+        onEarlierRelease.put(node, release);
     }
 
     /** SIGTERM, as for a planned restart. */

@@ -1,6 +1,6 @@
 package clickledger.faults.rig;
 
-import clickledger.support.LastRelease;
+import clickledger.support.Release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ public final class Scenario {
     int diskMib;
     boolean plantsBugs;
     boolean tls;
-    LastRelease creator;
+    Release creator;
 
     /** Most nodes live for seconds, in which the optimising compiler would only take cores from them. */
     List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
@@ -72,7 +72,7 @@ public final class Scenario {
     }
 
     /** All nodes begin on that release. Their network can't be cut, and their clocks not shifted. */
-    public Scenario createdBy(LastRelease release) {
+    public Scenario createdBy(Release release) {
         creator = release;
         return this;
     }

@@ -10,50 +10,60 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The real programs of the release before this one. They are built from the history once, and kept in {@code target}. */
-public final class LastRelease {
-    public static final String NAME = "0.3.0";
-    public static final int FORMAT_VERSION = 2;
+/** The real programs of an earlier release. They are built from the history once, and kept in {@code target}. */
+public enum Release {
+    V0_3_0("0.3.0", 2, "b8b6c0a1"),
+    V0_4_0("0.4.0", 3, "483bcf3a");
 
-    private static final String COMMIT = "b8b6c0a1";
-    private static final Path HOME = Path.of("target", "releases", NAME).toAbsolutePath();
+    public final String number;
+    public final int formatVersion;
+    private final String commit;
 
-    private LastRelease() {}
+    Release(String number, int formatVersion, String commit) {
+        this.number = number;
+        this.formatVersion = formatVersion;
+        this.commit = commit;
+    }
 
     /** Skips the test in a copy of the sources that lacks the history. */
-    public static synchronized LastRelease built() throws IOException {
-        if (!Files.exists(HOME.resolve("release/target/built"))) {
-            Files.createDirectories(HOME);
+    public synchronized Release built() throws IOException {
+        if (!Files.exists(home().resolve("release/target/built"))) {
+            Files.createDirectories(home());
             assumeTrue(
-                    exitCodeOf(new ProcessBuilder("sh", "-c", "git cat-file -e " + COMMIT)) == 0,
-                    "release " + NAME + " is built from commit " + COMMIT
+                    exitCodeOf(new ProcessBuilder("sh", "-c", "git cat-file -e " + commit)) == 0,
+                    "release " + number + " is built from commit " + commit
                             + ", which git can't find here; fetch the whole history");
             succeed(List.of(
                     "bash",
                     "-c",
                     "set -o pipefail; git -C .. archive $0 | tar x -C \"$1\" --exclude=journal",
-                    COMMIT,
-                    HOME.toString()));
-            new LastRelease().run(List.of("--version"));
+                    commit,
+                    home().toString()));
+            run(List.of("--version"));
         }
-        return new LastRelease();
+        return this;
     }
 
     /** Runs its command, which must succeed, and gives all that it printed. */
     public String run(List<String> words) throws IOException {
         List<String> command =
-                new ArrayList<>(List.of(HOME.resolve("clickledger").toString()));
+                new ArrayList<>(List.of(home().resolve("clickledger").toString()));
         command.addAll(words);
         return succeed(command);
     }
 
     public Launch launch(List<String> jvmOptions) throws IOException {
-        String jars = Files.readString(HOME.resolve("release/target/classpath")).strip();
+        String jars =
+                Files.readString(home().resolve("release/target/classpath")).strip();
         return new Launch(List.of("env", "CLASSPATH=" + jars), jvmOptions, "clickledger.cli.Main");
     }
 
-    private static String succeed(List<String> command) throws IOException {
-        Path output = Files.createTempFile(HOME, "command", ".txt");
+    private Path home() {
+        return Path.of("target", "releases", number).toAbsolutePath();
+    }
+
+    private String succeed(List<String> command) throws IOException {
+        Path output = Files.createTempFile(home(), "command", ".txt");
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
