@@ -31,17 +31,26 @@ public record PreviewBackfill(byte[] rows) implements Request<Stored> {
     private Stored search(IdHistory history, long stampMs) {
         List<Attempt> attempts = WritePart.attempts(rows);
         BitSet nearStored = history.nearStored(attempts, 0);
-        NearTimes earlier = new NearTimes();
         byte[] statuses = new byte[attempts.size()];
         for (int place = 0; place < statuses.length; place++) {
-            Attempt attempt = attempts.get(place);
-            ItemStatus status = attempt.validityAt(stampMs);
-            if (status == ItemStatus.ACCEPTED) {
-                status = nearStored.get(place) || earlier.hasNear(attempt) ? ItemStatus.DUPLICATE : status;
-                earlier.add(attempt);
-            }
-            statuses[place] = status.code();
+            ItemStatus status = attempts.get(place).validityAt(stampMs);
+            statuses[place] =
+                    (status == ItemStatus.ACCEPTED && nearStored.get(place) ? ItemStatus.DUPLICATE : status).code();
         }
-        return new Stored(stampMs, statuses);
+        return after(new NearTimes(), attempts, new Stored(stampMs, statuses));
+    }
+
+    /** Corrects a preview for the valid rows that would be stored before each attempt. Its own are added to {@code earlier}. */
+    public static Stored after(NearTimes earlier, List<Attempt> attempts, Stored alone) {
+        byte[] statuses = alone.statuses().clone();
+        for (int place = 0; place < statuses.length; place++) {
+            if (alone.status(place) == ItemStatus.ACCEPTED || alone.status(place) == ItemStatus.DUPLICATE) {
+                if (earlier.hasNear(attempts.get(place))) {
+                    statuses[place] = ItemStatus.DUPLICATE.code();
+                }
+                earlier.add(attempts.get(place));
+            }
+        }
+        return new Stored(alone.stampMs(), statuses);
     }
 }

@@ -1,7 +1,9 @@
 package clickledger.server.ingest;
 
 import clickledger.core.clicks.PreviewBackfill;
+import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.ids.NearTimes;
 import clickledger.core.fraud.BackfillNotice;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
@@ -9,12 +11,9 @@ import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.ShardMap;
-import clickledger.core.replica.Done;
-import clickledger.core.replica.Futures;
 import clickledger.core.replica.OfKeys;
-import clickledger.core.replica.Refusal;
-import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.Call;
@@ -29,14 +28,16 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /** The routes that take old clicks with their true times. They work on a thread of their own, so that no ordinary click waits for them. */
 public final class BackfillGateway {
@@ -46,8 +47,8 @@ public final class BackfillGateway {
     /** What a request counts for at least, which bounds their number. */
     private static final int LEAST_BYTES = 64 << 10;
 
-    /** A search that outlasts this stores its clicks all the same, but no sender would ever hear so. */
-    private static final long SHARD_TIMEOUT_MS = 12_000;
+    /** For all parts of a request. A search that outlasts this stores its clicks all the same, but no sender would ever hear so. */
+    private static final long TIMEOUT_MS = 12_000;
 
     private static final int RULES_A_PAGE = 10_000;
     private static final Parameter NAME =
@@ -74,8 +75,6 @@ public final class BackfillGateway {
 
     /** The accepted clicks are in no order. */
     private record Outcome(WriteAnswer answer, List<Attempt> accepted) {}
-
-    private record Piece(ShardId shard, ClickPart part, List<Attempt> attempts) {}
 
     public BackfillGateway(NodeServices node) {
         this.node = node;
@@ -133,64 +132,68 @@ public final class BackfillGateway {
         return CompletableFuture.supplyAsync(
                         () -> {
                             BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, batch);
-                            return batch.parts().stream()
-                                    .map(routed -> new Piece(
-                                            ShardId.click(routed.shard()),
-                                            routed.part(),
-                                            routed.part().backfilledAs(name)))
-                                    .toList();
+                            return new Sending(batch, map, name, preview);
                         },
                         thread)
-                .thenCompose(pieces -> preview || pieces.isEmpty()
-                        ? send(
-                                batch,
-                                pieces,
-                                piece -> ask(
-                                        piece,
-                                        OfKeys.in(
-                                                map,
-                                                piece.shard,
-                                                new PreviewBackfill(
-                                                        piece.part.message().rows()))))
-                        : store(batch, pieces))
+                .thenCompose(Sending::send)
                 .whenComplete((_, _) -> bytesUnderWay.addAndGet(-bytes));
     }
 
-    private CompletableFuture<Outcome> store(ParsedBatch<ClickPart> batch, List<Piece> pieces) {
-        BackfillNotice notice = new BackfillNotice(
-                node.shards(),
-                pieces.stream().flatMap(piece -> piece.attempts.stream()).toList());
-        return send(batch, pieces, piece -> notice.before(() -> ask(piece, piece.part.message())));
-    }
+    /** One request. Its answers are taken on the routes' thread. */
+    private final class Sending {
+        private final ParsedBatch<ClickPart> batch;
+        private final ShardMap map;
+        private final boolean preview;
+        private final Map<ClickPart, List<Attempt>> attempts = new HashMap<>();
+        private final List<Attempt> accepted = new ArrayList<>();
 
-    private CompletableFuture<Stored> ask(Piece piece, Request<Stored> request) {
-        return node.shards().callLeader(piece.shard, request, SHARD_TIMEOUT_MS);
-    }
+        /** A preview stores nothing, so a shard can't see that a row repeats one of an earlier part. */
+        private final NearTimes previewed = new NearTimes();
 
-    private CompletableFuture<Outcome> send(
-            ParsedBatch<ClickPart> batch, List<Piece> pieces, Function<Piece, CompletableFuture<Stored>> send) {
-        List<WriteAnswer.ItemResult> results = new ArrayList<>(batch.invalid());
-        List<Attempt> accepted = new ArrayList<>();
-        return Futures.each(
-                        pieces,
-                        piece -> send.apply(piece)
-                                .handleAsync(
-                                        (stored, failure) -> {
-                                            if (failure == null) {
-                                                piece.part.explain(stored, 0, results);
-                                            }
-                                            for (int item = 0; item < piece.attempts.size(); item++) {
-                                                if (failure != null) {
-                                                    results.add(WriteAnswer.ItemResult.retry(
-                                                            piece.part.indexOf(item), Refusal.of(failure)));
-                                                } else if (stored.status(item) == ItemStatus.ACCEPTED) {
-                                                    accepted.add(piece.attempts.get(item));
-                                                }
-                                            }
-                                            return Done.DONE;
-                                        },
-                                        thread))
-                .thenApplyAsync(_ -> new Outcome(WriteAnswer.of(batch.items(), results, false), accepted), thread);
+        Sending(ParsedBatch<ClickPart> batch, ShardMap map, String name, boolean preview) {
+            this.batch = batch;
+            this.map = map;
+            this.preview = preview;
+            batch.parts()
+                    .forEach(routed -> attempts.put(routed.part(), routed.part().backfilledAs(name)));
+        }
+
+        CompletableFuture<Outcome> send() {
+            return new PartSender<ClickPart>(TIMEOUT_MS, this::send)
+                    .send(batch)
+                    .thenApplyAsync(
+                            results -> new Outcome(WriteAnswer.of(batch.items(), results, false), accepted), thread);
+        }
+
+        private void send(ParsedBatch.Routed<ClickPart> routed, long timeoutMs) {
+            ClickPart part = routed.part();
+            List<Attempt> rows = Objects.requireNonNull(attempts.get(part));
+            part.await(CompletableFuture.completedFuture(ShardId.click(routed.shard()))
+                    .thenCompose(shard -> ask(shard, part.message(), rows, timeoutMs))
+                    .thenApplyAsync(
+                            stored -> results(
+                                    part, rows, preview ? PreviewBackfill.after(previewed, rows, stored) : stored),
+                            thread));
+        }
+
+        private CompletableFuture<Stored> ask(
+                ShardId shard, StoreAttempts message, List<Attempt> rows, long timeoutMs) {
+            Shards shards = node.shards();
+            return preview
+                    ? shards.callLeader(shard, OfKeys.in(map, shard, new PreviewBackfill(message.rows())), timeoutMs)
+                    : new BackfillNotice(shards, rows).before(() -> shards.callLeader(shard, message, timeoutMs));
+        }
+
+        private List<WriteAnswer.ItemResult> results(ClickPart part, List<Attempt> rows, Stored stored) {
+            for (int item = 0; item < rows.size(); item++) {
+                if (stored.status(item) == ItemStatus.ACCEPTED) {
+                    accepted.add(rows.get(item));
+                }
+            }
+            List<WriteAnswer.ItemResult> results = new ArrayList<>();
+            part.explain(stored, 0, results);
+            return results;
+        }
     }
 
     private CompletableFuture<BackfillPreview> preview(Outcome outcome) {

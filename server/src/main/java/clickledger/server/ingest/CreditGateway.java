@@ -122,18 +122,17 @@ public final class CreditGateway {
         bytesUnderWay.addAndGet(bytes);
         return CompletableFuture.runAsync(
                         () -> BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, sending.batch), thread)
-                .thenComposeAsync(_ -> sending.sendRest().exceptionallyAsync(sending::refuseRest, thread), thread)
+                .thenComposeAsync(_ -> sending.send(), thread)
                 .whenComplete((_, _) -> bytesUnderWay.addAndGet(-bytes));
     }
 
-    /** One request. Its parts go one after another, so that of two credits with one id the first wins. */
+    /** One request. */
     private final class Sending {
         private final String author;
         private final boolean preview;
         private final ParsedBatch<CreditPart> batch;
         private final List<ItemResult> results = new ArrayList<>();
         private final long startNs = System.nanoTime();
-        private int answeredParts;
 
         Sending(String author, boolean preview, int bodyBytes) {
             this.author = author;
@@ -141,42 +140,35 @@ public final class CreditGateway {
             batch = new ParsedBatch<>(new CreditReader(node.spec().currency()), node.shardMap(), bodyBytes);
         }
 
-        CompletableFuture<Sending> sendRest() {
-            if (answeredParts == batch.parts().size()) {
-                return completedFuture(this);
-            }
+        CompletableFuture<Sending> send() {
             long leftMs = ANSWER_WITHIN_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-            if (leftMs < SHORTEST_TRY_MS) {
-                return CompletableFuture.failedFuture(
-                        new Refusal(Refusal.Code.OVERLOADED, "no time was left for it; send it again"));
-            }
-            CreditPart part = batch.parts().get(answeredParts).part();
-            return node.shards()
-                    .callLeader(ShardId.CONTROL, CreditRequests.Store.of(author, part.credits(), preview), leftMs)
-                    .thenComposeAsync(
-                            outcomes -> {
-                                outcomes.notAccepted().forEach(item -> results.add(part.resultOf(item)));
-                                answeredParts++;
-                                return sendRest();
+            return new PartSender<CreditPart>(leftMs, (routed, timeoutMs) -> send(routed.part(), timeoutMs))
+                    .send(batch)
+                    .thenApplyAsync(
+                            all -> {
+                                results.addAll(all);
+                                return this;
                             },
                             thread);
         }
 
-        Sending refuseRest(Throwable failure) {
-            Refusal refusal = Refusal.of(failure);
-            for (ParsedBatch.Routed<CreditPart> routed :
-                    batch.parts().subList(answeredParts, batch.parts().size())) {
-                for (int item = 0; item < routed.part().items(); item++) {
-                    results.add(ItemResult.retry(routed.part().indexOf(item), refusal));
-                }
+        private void send(CreditPart part, long leftMs) {
+            if (leftMs < SHORTEST_TRY_MS) {
+                part.refused(new Refusal(Refusal.Code.OVERLOADED, "no time was left for it; send it again"));
+                return;
             }
-            return this;
+            part.await(completedFuture(part.credits())
+                    .thenCompose(credits -> node.shards()
+                            .callLeader(ShardId.CONTROL, CreditRequests.Store.of(author, credits, preview), leftMs))
+                    .thenApplyAsync(
+                            outcomes -> outcomes.notAccepted().stream()
+                                    .map(part::resultOf)
+                                    .toList(),
+                            thread));
         }
 
         WriteAnswer answer() {
-            List<ItemResult> all = new ArrayList<>(results);
-            all.addAll(batch.invalid());
-            return WriteAnswer.of(batch.items(), all, false);
+            return WriteAnswer.of(batch.items(), results, false);
         }
 
         /** Nothing was stored, so the shard could not see that an item repeats the id of an earlier part's. */

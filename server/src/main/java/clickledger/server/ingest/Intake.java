@@ -76,11 +76,12 @@ final class Intake<P extends Part> {
                 new ParsedBatch<>(reader, current.map(), call.body().length());
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
-        Results results = new Results(batch.parts().size(), batch.invalid());
-        batch.parts().forEach(routed -> routed.part().reportTo(results));
-        current.coalescer().add(batch.parts(), call.loop()::atEndOfRound);
+        PartSender<P> sender = new PartSender<>(
+                ShardQueue.TIMEOUT_MS,
+                first -> current.coalescer().add(first, call.loop()::atEndOfRound),
+                (further, leftMs) -> current.queues().get(further.shard()).sendAlone(further.part(), leftMs));
         int items = batch.items();
-        return results.all().thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
+        return sender.send(batch).thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }
 
     int unansweredItems() {

@@ -27,14 +27,8 @@ final class RequestCoalescer<P extends Part> {
      * @param endOfRound runs a task when the round ends
      */
     synchronized void add(List<ParsedBatch.Routed<P>> parts, Executor endOfRound) {
-        // First, since a part may be refused as soon as it is offered.
         for (ParsedBatch.Routed<P> routed : parts) {
-            if (routed.before() != null) {
-                queues.get(routed.shard()).sendAfter(routed.before(), routed.part());
-            }
-        }
-        for (ParsedBatch.Routed<P> routed : parts) {
-            if (routed.before() == null && queues.get(routed.shard()).admit(routed.part())) {
+            if (queues.get(routed.shard()).admit(routed.part())) {
                 gathered.add(routed);
             }
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The items that this node has under way to one click shard's leader. Safe for any thread. */
 final class ShardQueue<P extends Part> {
     /** Leaves a second of the five within which every write is answered. */
-    private static final long TIMEOUT_MS = 4_000;
+    static final long TIMEOUT_MS = 4_000;
     /** A shard that has stored nothing for this long is failing, not just busy. */
     private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -101,23 +101,11 @@ final class ShardQueue<P extends Part> {
         }
     }
 
-    /**
-     * Messages overtake each other, so a request's further part leaves only once the one before is stored. All have one
-     * time limit.
-     */
-    void sendAfter(P before, P part) {
-        long takenNs = System.nanoTime();
-        before.followWith(refusal -> {
-            long leftMs = TIMEOUT_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - takenNs);
-            if (refusal != null && refusal.code() == Refusal.Code.OVERLOADED) {
-                part.refused(refusal);
-            } else if (refusal != null || leftMs <= 0) {
-                part.refused(new Refusal(
-                        Refusal.Code.UNAVAILABLE, shard + " did not confirm the request's earlier items in time"));
-            } else if (admit(part)) {
-                sendMessage(List.of(part), leftMs);
-            }
-        });
+    /** Sends the part in a message of its own, or refuses it. */
+    void sendAlone(P part, long timeoutMs) {
+        if (admit(part)) {
+            sendMessage(List.of(part), timeoutMs);
+        }
     }
 
     /** The answer is shared out on the thread that brings it, which is cheaper than waking another. */
