@@ -75,7 +75,7 @@ final class AttemptLookups {
     void add(StoreAttempts attempts, CompletableFuture<Stored> answer) {
         try {
             AttemptRows rows = new AttemptRows(attempts.rows());
-            add(new Pending.Attempts(attempts, ids.probe(rows), rows.plainBytes(), answer));
+            add(new Pending.Attempts(attempts, ids.probe(rows), List.of(), rows.plainBytes(), answer));
         } catch (RuntimeException failure) {
             // A spilled fingerprint table reads files. If one is damaged, a restart repairs it.
             LookupFailures.refuse(context, failure, answer);

@@ -20,6 +20,9 @@ import java.util.List;
 record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     private static final Header WRITES = new Header("click.log.writes", 3);
 
+    /** Its findings have {@link IdDecisions#links}. */
+    private static final Header LINKED_WRITES = new Header(WRITES.id(), 4);
+
     /** Its attempts are {@link VarintRows}. */
     private static final Header ROW_WRITES = new Header(WRITES.id(), 1);
 
@@ -50,7 +53,11 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     /** @param asColumns whether {@link clickledger.core.io.FormatGate#COLUMNS} is open */
     static byte[] encode(Writes writes, ByteWriter attempts, boolean asColumns) {
         if (asColumns) {
-            return encode(WRITES, writes, attempts.array(), attempts.size());
+            return encode(
+                    writes.findings().links() == null ? WRITES : LINKED_WRITES,
+                    writes,
+                    attempts.array(),
+                    attempts.size());
         }
         byte[] rows = VarintRows.of(new AttemptRows(attempts.array(), 0, attempts.size()));
         return encode(ROW_WRITES, writes, rows, rows.length);
@@ -73,8 +80,9 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
         }
         int start = WRITES.sizeBytes() + Integer.BYTES;
         int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
-        Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end));
-        return header.version() == WRITES.version()
+        Writes writes =
+                WritesCodec.decode(new ByteReader(bytes, start, end), header.version() >= LINKED_WRITES.version());
+        return header.version() >= WRITES.version()
                 ? new ClickEntry(writes, bytes, end)
                 : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
     }

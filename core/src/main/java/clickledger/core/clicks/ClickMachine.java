@@ -12,7 +12,9 @@ import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.KnownLineages;
 import clickledger.core.clicks.verdicts.Lineages;
+import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
@@ -67,6 +69,7 @@ final class ClickMachine implements ShardState {
     private final Changes changes;
     private final VerdictStore verdictStore;
     private final Verdicts verdicts;
+    private final KnownLineages lineages = new KnownLineages();
     private final RuleWithdrawals withdrawals;
     private final AttemptStatuses statuses = new AttemptStatuses();
 
@@ -116,19 +119,22 @@ final class ClickMachine implements ShardState {
             List<IdIndex.Probe> probes,
             List<Writes.VerdictGroup> groups,
             Map<String, FiledClick> filed,
-            Map<String, Lineages.Read> lineages,
+            Lineages forAttempts,
+            Lineages forVoids,
             long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
         IdIndex.Lookup lookup = ids.lookUp(attempts.get(), probes, stampMs);
         Repeats repeats = lookup.repeats();
+        BackfilledIds backfilled = new BackfilledIds(ids.history(), attempts.get(), repeats.duplicates(), stampMs);
         List<Writes.Found> clicks = groups.isEmpty()
                 ? List.of()
-                : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, ids, attempts);
-        if (!groups.isEmpty()) {
-            clicks = new BackfilledVoids(ids.history(), lineages, stampMs)
-                    .correct(clicks, groups, attempts.get(), repeats.duplicates());
-        }
-        return new IdDecisions(position, ids.openSegment(), stampMs, repeats, clicks);
+                : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, backfilled, forVoids);
+        return new IdDecisions(
+                position, ids.openSegment(), stampMs, repeats, clicks, backfilled.links(verdicts, forAttempts));
+    }
+
+    KnownLineages lineages() {
+        return lineages;
     }
 
     Writes.Outcome apply(Writes writes, Supplier<AttemptRows> attempts) {
@@ -150,12 +156,8 @@ final class ClickMachine implements ShardState {
         tally.add(writes.summed());
         entryPosition = position;
         batchesEnded = 0;
-        IdDecisions findings = writes.findings();
-        if (!holdsNow(findings)) {
-            findings = lookUp(
-                    attempts, List.of(ids.probe(attempts.get())), writes.verdicts(), Map.of(), Map.of(), stampMs());
-        }
-        byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
+        IdDecisions findings = findingsFor(writes, attempts);
+        byte[] attemptStatuses = applyAttempts(attempts.get(), findings);
         digests.addAttempts(writes.digest(), attempts, entryPosition, attemptStatuses.length, stampMs());
         List<byte[]> verdictStatuses = applyVerdicts(writes.verdicts(), findings.clicks());
         if (writes.tick()) {
@@ -288,19 +290,35 @@ final class ClickMachine implements ShardState {
         return verdicts.outlook(stampMs());
     }
 
-    private boolean holdsNow(IdDecisions findings) {
-        return findings.position() == position
-                && findings.segment() == ids.openSegment()
-                && findings.stampMs() == stampMs();
+    /** A roll before the entry moves the rows that its repeats name. The clicks that were found stay the same. */
+    private IdDecisions findingsFor(Writes writes, Supplier<AttemptRows> attempts) {
+        IdDecisions logged = writes.findings();
+        boolean clicksHold = logged.position() == position && logged.stampMs() == stampMs();
+        if (clicksHold && logged.segment() == ids.openSegment()) {
+            return logged;
+        }
+        List<IdIndex.Probe> probes = List.of(ids.probe(attempts.get()));
+        if (clicksHold) {
+            probes.getFirst().believe(logged.repeats());
+            Repeats repeats = ids.lookUp(attempts.get(), probes, stampMs()).repeats();
+            return new IdDecisions(position, ids.openSegment(), stampMs(), repeats, logged.clicks(), logged.links());
+        }
+        return lookUp(
+                attempts, probes, writes.verdicts(), Map.of(), lineages.searching(), lineages.searching(), stampMs());
     }
 
-    private byte[] applyAttempts(AttemptRows attempts, Repeats repeats) {
+    private byte[] applyAttempts(AttemptRows attempts, IdDecisions findings) {
+        Repeats repeats = findings.repeats();
+        Links links = findings.links() != null
+                ? findings.links()
+                : new BackfilledIds(ids.history(), attempts, repeats.duplicates(), stampMs())
+                        .links(verdicts, lineages.searching());
         statuses.start();
         ids.appendAttempts(attempts, stampMs(), repeats, (rows, duplicates) -> {
             Moment first = new Moment(takePositions(rows.size()), stampMs());
             statuses.judge(rows, duplicates, stampMs(), tally);
             changes.clicked(rows, statuses);
-            verdicts.addAttempts(rows, statuses::of, first, ids);
+            verdicts.addAttempts(rows, statuses::of, links.from(first.position() - entryPosition), first, ids);
         });
         return statuses.all();
     }

@@ -4,27 +4,27 @@ import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings what {@link VoidLookups} found for one entry's voids up to the entry's stamp. That is at most an hour later, so
- * whatever an id has gained meanwhile belongs to its latest click. On the loop only, and it changes nothing.
+ * whatever an id has gained meanwhile belongs to its latest click, except for {@link BackfilledIds}. On the loop only, and it changes nothing.
  */
 final class EntryVoids {
     /** The attempts of an id's latest click since the earliest lookup. */
@@ -83,7 +83,7 @@ final class EntryVoids {
     }
 
     /** The candidates of each void, by its place among all the groups' verdicts. */
-    List<Writes.Found> find(List<Writes.VerdictGroup> groups, IdIndex ids, Supplier<AttemptRows> entryAttempts) {
+    List<Writes.Found> find(List<Writes.VerdictGroup> groups, BackfilledIds backfilled, Lineages lineages) {
         for (Writes.VerdictGroup group : groups) {
             List<List<Candidate>> known =
                     Writes.Found.byIndex(group.found(), group.verdicts().size());
@@ -97,8 +97,10 @@ final class EntryVoids {
                                 : List.of());
             }
         }
+        BitSet corrected = backfilled.correct(candidates, groups, lineages);
+        undecided.removeIf(each -> corrected.get(each.place));
         if (!undecided.isEmpty()) {
-            decide(ids.history(), entryAttempts.get());
+            decide(backfilled.history(), backfilled.entry().again());
         }
         return Writes.Found.of(candidates);
     }

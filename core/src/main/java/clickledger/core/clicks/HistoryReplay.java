@@ -2,9 +2,13 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.SoundCopies;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.ids.SegmentReplay;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.KnownLineages;
+import clickledger.core.clicks.verdicts.Lineages;
+import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.Verdicts;
@@ -29,6 +33,11 @@ final class HistoryReplay implements SegmentReplay.Listener {
     private final Verdicts verdicts;
     private final AttemptStatuses statuses = new AttemptStatuses();
     private final Tally unread = new Tally(ClickShardStatus.Counters.ZERO);
+    private final Lineages lineages = new KnownLineages().searching();
+
+    // Of the attempts that are being stored.
+    private Links links = Links.NONE;
+    private long firstPosition;
 
     private HistoryReplay(IdIndex ids, VerdictStore scratch) {
         this.ids = ids;
@@ -63,10 +72,17 @@ final class HistoryReplay implements SegmentReplay.Listener {
     }
 
     @Override
+    public void coming(AttemptRows attempts, Repeats repeats, long stampMs) {
+        links = new BackfilledIds(ids.history(), attempts, repeats.duplicates(), stampMs).links(verdicts, lineages);
+        firstPosition = ids.nextPosition();
+    }
+
+    @Override
     public void attempts(AttemptColumns rows, int[] duplicates, long position, long stampMs) {
         statuses.start();
         statuses.judge(rows, duplicates, stampMs, unread);
-        verdicts.addAttempts(rows, statuses::of, new Moment(position, stampMs), ids);
+        verdicts.addAttempts(
+                rows, statuses::of, links.from(position - firstPosition), new Moment(position, stampMs), ids);
     }
 
     @Override
@@ -75,12 +91,9 @@ final class HistoryReplay implements SegmentReplay.Listener {
         List<Verdict> given = rows.stream().map(VerdictRow::verdict).toList();
         VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish(ids.history());
         Writes.VerdictGroup group = new Writes.VerdictGroup(given, stampMs, Writes.Found.of(found.candidates()));
-        AttemptRows none = new AttemptRows(new byte[0]);
-        List<Writes.Found> byStamps =
-                new EntryVoids(id -> ids.find(id, stampMs), stampMs).find(List.of(group), ids, () -> none);
+        BackfilledIds backfilled = new BackfilledIds(ids.history(), new AttemptRows(new byte[0]), new int[0], stampMs);
         List<List<Candidate>> candidates = Writes.Found.byIndex(
-                new BackfilledVoids(ids.history(), Map.of(), stampMs)
-                        .correct(byStamps, List.of(group), none, new int[0]),
+                new EntryVoids(id -> ids.find(id, stampMs), stampMs).find(List.of(group), backfilled, lineages),
                 given.size());
         for (int i = 0; i < given.size(); i++) {
             verdicts.add(given.get(i), new Moment(rows.get(i).position(), stampMs), candidates.get(i));

@@ -1,7 +1,9 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.verdicts.Links;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the id index says of one entry's attempts and voids. The leader finds it out before it proposes the entry, and
@@ -12,5 +14,16 @@ import java.util.List;
  * @param segment the one that was open
  * @param stampMs the entry's stamp
  * @param clicks the candidates for each void's click, by the void's place among all the entry's verdicts
+ * @param links null if the entry's format has no place for them, so that each replica must search
  */
-record IdDecisions(long position, long segment, long stampMs, Repeats repeats, List<Writes.Found> clicks) {}
+record IdDecisions(
+        long position,
+        long segment,
+        long stampMs,
+        Repeats repeats,
+        List<Writes.Found> clicks,
+        @Nullable Links links) {
+    IdDecisions withoutLinks() {
+        return new IdDecisions(position, segment, stampMs, repeats, clicks, null);
+    }
+}

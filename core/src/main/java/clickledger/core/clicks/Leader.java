@@ -6,6 +6,7 @@ import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.LineageSearch;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.io.FormatGate;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or refuses a click shard's writes, and passes the admitted ones to the present term's {@link Proposer}. */
@@ -39,6 +41,7 @@ final class Leader {
     private final ClickMachine machine;
     private final BoundaryPlanner planner;
     private final IdIndex ids;
+    private final LineageLookups lineageLookups;
     private final VoidLookups voidLookups;
     private final Outbox outbox;
     private final Archive archive;
@@ -68,7 +71,9 @@ final class Leader {
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
-        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
+        HistorySearches steps = new HistorySearches(ids, context.loop());
+        lineageLookups = new LineageLookups(ids, context.loop(), machine, steps);
+        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs, steps, lineageLookups);
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -83,6 +88,7 @@ final class Leader {
         if (attemptLookups != null) {
             attemptLookups.stop();
         }
+        lineageLookups.stop(notLeader());
         voidLookups.stop(notLeader());
         attemptLookups = leading ? new AttemptLookups(context, ids, this::lookedUp, this::refuseOldIds) : null;
         proposer = leading
@@ -93,7 +99,8 @@ final class Leader {
                         outbox,
                         ids.maxJoinedBytes(),
                         stale -> lookUp(
-                                new StoreVerdicts(stale.group().verdicts()), false, stale.bytes(), stale.answer()))
+                                new StoreVerdicts(stale.group().verdicts()), false, stale.bytes(), stale.answer()),
+                        this::searchFirst)
                 : null;
     }
 
@@ -192,6 +199,36 @@ final class Leader {
         enqueue(attempts);
     }
 
+    /** Later requests pass it. Attempts leave the backlog meanwhile, so that they get no others refused. */
+    private void searchFirst(Pending.Write write, List<LineageSearch.Target> targets) {
+        attemptBacklog.remove(write.answer());
+        SharedSearches.Asker asker = new SharedSearches.Asker(
+                write.author(), write.bytes(), context.loop().elapsedMs());
+        context.loop().whenDone(lineageLookups.find(asker, targets), (reads, failure) -> {
+            if (failure != null) {
+                write.answer().completeExceptionally(refusalOfSearch(failure, write.rows()));
+                return;
+            }
+            Pending.Write ready = write.with(Stream.concat(write.lineages().stream(), reads.values().stream())
+                    .toList());
+            if (ready instanceof Pending.Attempts attempts) {
+                lookedUp(attempts);
+            } else {
+                enqueue(ready);
+            }
+        });
+    }
+
+    private Refusal refusalOfSearch(Throwable failure, int items) {
+        Refusal refusal = Refusal.of(failure);
+        if (refusal.code() == Refusal.Code.OVERLOADED) {
+            refusedItems += items;
+            return new Refusal(refusal.code(), context.shard() + " " + refusal.getMessage());
+        }
+        return new Refusal(
+                Refusal.Code.UNAVAILABLE, context.shard() + " cannot look up clicks now: " + refusal.getMessage());
+    }
+
     private void refuseOldIds(Pending.Attempts attempts) {
         refuse(attempts.rows(), "has too many repeats of old ids waiting for its disk", attempts.answer());
     }
@@ -248,14 +285,8 @@ final class Leader {
                 .whenDone(
                         begun.thenCompose(search -> voidLookups.finish(search, bytes))
                                 .exceptionally(failure -> {
-                                    Refusal refusal = Refusal.of(failure);
-                                    if (refusal.code() == Refusal.Code.OVERLOADED) {
-                                        refusedItems += request.verdicts().size();
-                                        throw new Refusal(refusal.code(), context.shard() + " " + refusal.getMessage());
-                                    }
-                                    String why =
-                                            context.shard() + " cannot look up clicks now: " + refusal.getMessage();
-                                    throw new Refusal(Refusal.Code.UNAVAILABLE, why);
+                                    throw refusalOfSearch(
+                                            failure, request.verdicts().size());
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);

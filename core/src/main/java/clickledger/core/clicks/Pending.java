@@ -2,10 +2,16 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.verdicts.Lineages;
+import clickledger.core.clicks.verdicts.LineageRead;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** A request that the leader has admitted and not yet answered. */
 sealed interface Pending {
@@ -22,16 +28,67 @@ sealed interface Pending {
 
     CompletableFuture<?> answer();
 
-    record Attempts(StoreAttempts request, IdIndex.Probe probe, int bytes, CompletableFuture<Stored> answer)
-            implements Pending {}
+    /** A request that may have to wait for a search of its ids' lineages. */
+    sealed interface Write extends Pending {
+        /** What was read for it off the loop. */
+        List<LineageRead> lineages();
+
+        Write with(List<LineageRead> lineages);
+
+        Set<String> clickIds();
+
+        /** Whose turns its searches take. */
+        String author();
+    }
+
+    record Attempts(
+            StoreAttempts request,
+            IdIndex.Probe probe,
+            List<LineageRead> lineages,
+            int bytes,
+            CompletableFuture<Stored> answer)
+            implements Write {
+        @Override
+        public Write with(List<LineageRead> lineages) {
+            return new Attempts(request, probe, lineages, bytes, answer);
+        }
+
+        @Override
+        public Set<String> clickIds() {
+            return WritePart.attempts(request.rows()).stream()
+                    .map(Attempt::clickId)
+                    .collect(Collectors.toSet());
+        }
+
+        /** A message joins the attempts of many tokens. No token's name has a space. */
+        @Override
+        public String author() {
+            return new AttemptRows(request.rows()).hasBackfilled() ? "all backfills" : "all clicks";
+        }
+    }
 
     record Verdicts(
             Writes.VerdictGroup group,
             Map<String, FiledClick> filed,
-            Map<String, Lineages.Read> lineages,
+            List<LineageRead> lineages,
             int bytes,
             CompletableFuture<Stored> answer)
-            implements Pending {}
+            implements Write {
+        @Override
+        public Write with(List<LineageRead> lineages) {
+            return new Verdicts(group, filed, lineages, bytes, answer);
+        }
+
+        @Override
+        public Set<String> clickIds() {
+            return group.verdicts().stream().map(Verdict::clickId).collect(Collectors.toSet());
+        }
+
+        @Override
+        public String author() {
+            return group.verdicts().getFirst().author();
+        }
+    }
 
     record Advance(long nowMs, CompletableFuture<Done> answer) implements Pending {
         @Override

@@ -4,7 +4,9 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
-import clickledger.core.clicks.verdicts.Lineages;
+import clickledger.core.clicks.verdicts.KnownLineages;
+import clickledger.core.clicks.verdicts.LineageRead;
+import clickledger.core.clicks.verdicts.LineageSearch;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.AttemptRows;
@@ -21,9 +23,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins queued requests into log entries for one term as leader. Consensus costs per entry and not per click, so one
@@ -45,6 +50,7 @@ final class Proposer {
     private final Outbox outbox;
     private final int maxJoinedBytes;
     private final Consumer<Pending.Verdicts> lookAgain;
+    private final BiConsumer<Pending.Write, List<LineageSearch.Target>> searchFirst;
     private final Linger linger;
     private final TermScope term;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
@@ -67,13 +73,15 @@ final class Proposer {
             BoundaryPlanner planner,
             Outbox outbox,
             int maxJoinedBytes,
-            Consumer<Pending.Verdicts> lookAgain) {
+            Consumer<Pending.Verdicts> lookAgain,
+            BiConsumer<Pending.Write, List<LineageSearch.Target>> searchFirst) {
         this.context = context;
         this.machine = machine;
         this.planner = planner;
         this.outbox = outbox;
         this.maxJoinedBytes = maxJoinedBytes;
         this.lookAgain = lookAgain;
+        this.searchFirst = searchFirst;
         loop = context.loop();
         linger = new Linger(loop.elapsedMs());
         term = new TermScope(loop);
@@ -203,6 +211,10 @@ final class Proposer {
             loop.orStop(CompletableFuture.failedFuture(failure));
             return;
         }
+        if (entry == null) {
+            term.execute(this::pump);
+            return;
+        }
         inFlight = true;
         tickDue = false;
 
@@ -219,12 +231,13 @@ final class Proposer {
         }));
     }
 
-    private byte[] join(List<Pending> taken, long clockMs) {
+    /** Takes out the requests that need a search first. Null if nothing is left to log. */
+    private byte @Nullable [] join(List<Pending> taken, long clockMs) {
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         List<IdIndex.Probe> probes = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
-        Map<String, Lineages.Read> lineages = new HashMap<>();
+        List<LineageRead> lineages = new ArrayList<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         EntryDigest digest = EntryDigest.NONE;
@@ -240,11 +253,12 @@ final class Proposer {
                     digest = digest.followedBy(some.request().digest(), attemptRows);
                     attemptRows += some.rows();
                     probes.add(some.probe());
+                    lineages.addAll(some.lineages());
                 }
                 case Pending.Verdicts some -> {
                     verdicts.add(some.group());
                     filed.putAll(some.filed());
-                    lineages.putAll(some.lineages());
+                    lineages.addAll(some.lineages());
                 }
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
@@ -252,19 +266,40 @@ final class Proposer {
                 }
             }
         }
+        KnownLineages.AtHand forAttempts = machine.lineages().atHand(lineages);
+        KnownLineages.AtHand forVoids = machine.lineages().atHand(lineages);
         IdDecisions findings = machine.lookUp(
                 () -> new AttemptRows(attempts.array(), 0, attempts.size()),
                 probes,
                 verdicts,
                 filed,
-                lineages,
+                forAttempts,
+                forVoids,
                 stampMs);
+        if (!forAttempts.missing().isEmpty() || !forVoids.missing().isEmpty()) {
+            taken.removeIf(pending -> pending instanceof Pending.Write write
+                    && goesToSearch(write, write instanceof Pending.Attempts ? forAttempts : forVoids));
+            return taken.isEmpty() && !tickDue ? null : join(taken, clockMs);
+        }
+        boolean asColumns = context.allows(FormatGate.COLUMNS);
+        findings = asColumns && context.allows(FormatGate.LOGGED_LINKS) ? findings : findings.withoutLinks();
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         return ClickEntry.encode(
                 new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()),
                 attempts,
-                context.allows(FormatGate.COLUMNS));
+                asColumns);
+    }
+
+    private boolean goesToSearch(Pending.Write write, KnownLineages.AtHand lineages) {
+        Set<String> clickIds = lineages.missing().isEmpty() ? Set.of() : write.clickIds();
+        List<LineageSearch.Target> own = lineages.missing().stream()
+                .filter(target -> clickIds.contains(target.question().clickId()))
+                .toList();
+        if (!own.isEmpty()) {
+            searchFirst.accept(write, own);
+        }
+        return !own.isEmpty();
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -5,6 +5,7 @@ import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
@@ -93,8 +94,9 @@ public final class Rehearsal {
         probe.reads().forEach(Runnable::run);
         ids.finish(probe);
         List<Writes.VerdictGroup> voids = List.of(voidOf(click(firstRow / 2)));
+        Lineages lineages = machine.lineages().searching();
         IdDecisions findings = machine.lookUp(
-                () -> new AttemptRows(request.rows()), List.of(probe), voids, Map.of(), Map.of(), stampMs);
+                () -> new AttemptRows(request.rows()), List.of(probe), voids, Map.of(), lineages, lineages, stampMs);
         Writes writes = new Writes(
                 Boundaries.NONE,
                 request.digest(),

@@ -7,8 +7,8 @@ import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
 import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
 import static java.util.Objects.requireNonNull;
 
-import clickledger.core.clicks.VoidSearches.Answer;
-import clickledger.core.clicks.VoidSearches.Question;
+import clickledger.core.clicks.SharedSearches.Answer;
+import clickledger.core.clicks.SharedSearches.Question;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
@@ -17,7 +17,8 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
-import clickledger.core.clicks.verdicts.Lineages;
+import clickledger.core.clicks.verdicts.Lineage;
+import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
 import clickledger.core.model.AttemptRows;
@@ -36,6 +37,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the clicks of voids before they join an entry. What only files hold is read off the loop, so that no click waits
@@ -48,19 +50,38 @@ final class VoidLookups {
     /** The leader's backlog bounds what waits. */
     private static final FairQueue.Limits READS = new FairQueue.Limits(6, 4, Integer.MAX_VALUE, Long.MAX_VALUE);
 
+    /**
+     * What a void and its repeats have in common.
+     *
+     * @param latestClick of the id, so that a repeat never gets an answer from before that click
+     */
+    private record Key(
+            String author,
+            String verdictId,
+            String clickId,
+            long eventTimeMs,
+            @Nullable Long advertiserId,
+            @Nullable Charge latestClick) {}
+
     private final IdIndex ids;
     private final Loop loop;
     private final LongSupplier stampMs;
     private final FairQueue readTurns;
-    private final VoidSearches searches;
+    private final SharedSearches<Target, List<Candidate>> searches;
+    private final LineageLookups lineages;
 
     /** @param stampMs gives the stamp that this replica has applied */
-    VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
+    VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches steps, LineageLookups lineages) {
+        this.lineages = lineages;
         this.ids = ids;
         this.loop = loop;
         this.stampMs = stampMs;
         readTurns = new FairQueue(loop, READS);
-        searches = new VoidSearches(ids, loop, stampMs);
+        searches = new SharedSearches<>(
+                steps,
+                loop,
+                stampMs,
+                targets -> new NearClicks(targets, stampMs.getAsLong() + FRESH_MS, ids.nextPosition()));
     }
 
     /**
@@ -74,7 +95,7 @@ final class VoidLookups {
             long stampMs,
             List<List<Candidate>> candidates,
             Map<String, FiledClick> filed,
-            Map<String, Lineages.Read> lineages) {}
+            List<LineageRead> lineages) {}
 
     /**
      * The quick part of the lookup. The future completes on the loop, where the index reads what the reads ahead could
@@ -98,17 +119,22 @@ final class VoidLookups {
             IdHistory history = ids.history();
             return !verdicts.isEmpty() && history.hasBackfillSince(nowMs - IdIndex.HISTORY_MS)
                     ? readTurns.run(
-                            verdicts.getFirst().author(),
-                            () -> loop.blocking(() -> begun.withBackfills(verdicts, history)))
+                            verdicts.getFirst().author(), () -> loop.blocking(() -> begun.withBackfills(history)))
                     : CompletableFuture.completedFuture(begun);
         });
     }
 
     /** The rest, for a request of so many bytes. The future completes on the loop. */
     CompletableFuture<Result> finish(Search begun, int bytes) {
-        return begun.questions.isEmpty()
-                ? CompletableFuture.completedFuture(begun.with(List.of()))
-                : searches.find(List.copyOf(begun.questions.values()), bytes).thenApply(begun::with);
+        if (begun.questions.isEmpty() && begun.inexact.isEmpty()) {
+            return CompletableFuture.completedFuture(begun.with(List.of()));
+        }
+        SharedSearches.Asker asker =
+                new SharedSearches.Asker(begun.verdicts.getFirst().author(), bytes, loop.elapsedMs());
+        return lineages.answer(asker, BackfilledIds.questionsOf(begun.inexact.values()))
+                .thenAccept(begun::takeLineages)
+                .thenCompose(_ -> searches.find(asker, List.copyOf(begun.questions.values())))
+                .thenApply(begun::with);
     }
 
     void stop(Refusal why) {
@@ -122,14 +148,19 @@ final class VoidLookups {
 
     /** Begins on the loop with each id's latest click, which settles most voids, and finishes in the history. */
     static final class Search {
+        private final List<Verdict> verdicts;
         private final Map<String, FiledClick> filed;
         private final long nowMs;
         private final List<List<Candidate>> candidates;
-        private final Map<Integer, Question> questions = new LinkedHashMap<>();
+        private final Map<Integer, Question<Target>> questions = new LinkedHashMap<>();
 
-        private Map<String, Lineages.Read> lineages = Map.of();
+        /** The voids whose click depends on whether their id has a backfilled attempt. */
+        private final Map<Integer, Verdict> inexact = new LinkedHashMap<>();
+
+        private List<LineageRead> lineages = List.of();
 
         Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
+            this.verdicts = verdicts;
             this.filed = filed;
             this.nowMs = nowMs;
             candidates = new ArrayList<>(Collections.nCopies(verdicts.size(), List.of()));
@@ -155,46 +186,53 @@ final class VoidLookups {
                 if (span != null && target.isSettledBy(span, nowMs + FRESH_MS)) {
                     candidates.set(place, List.of(new Candidate(span.click(), span.distanceMs(timeMs))));
                 } else {
-                    VoidSearches.Key key = new VoidSearches.Key(
+                    Key key = new Key(
                             verdict.author(),
                             verdict.verdictId(),
                             verdict.clickId(),
                             timeMs,
                             verdict.advertiserId(),
                             span == null ? null : span.click());
-                    questions.put(place, new Question(key, target));
+                    questions.put(place, new Question<>(key, verdict.clickId(), target));
                 }
             }
         }
 
-        /** Takes the voids of backfilled ids out of the search, and reads what {@link BackfilledVoids} needs. Off the loop. */
-        private Search withBackfills(List<Verdict> verdicts, IdHistory history) {
-            Function<Question, IdHistory.ClickKey> keyOf = asked -> new IdHistory.ClickKey(
+        /** Settles the voids that have the very time of a backfilled click. Off the loop. */
+        private Search withBackfills(IdHistory history) {
+            Function<Question<Target>, IdHistory.ClickKey> keyOf = asked -> new IdHistory.ClickKey(
                     asked.target().clickId(), asked.target().eventTimeMs());
             Map<IdHistory.ClickKey, StoredAttempt> exact = history.backfilledClicks(
                     questions.values().stream().map(keyOf).toList());
-            List<Verdict> open = new ArrayList<>();
             for (int place = 0; place < verdicts.size(); place++) {
                 Verdict verdict = verdicts.get(place);
-                Question asked = questions.get(place);
+                Question<Target> asked = questions.get(place);
                 StoredAttempt click = asked == null ? null : exact.get(keyOf.apply(asked));
-                if (click != null && BackfilledVoids.isExact(verdict, Charge.of(click.attempt()), nowMs + FRESH_MS)) {
-                    candidates.set(place, List.of(new Candidate(Charge.of(click.attempt()), 0)));
+                List<Candidate> own = click == null ? List.of() : List.of(new Candidate(Charge.of(click.attempt()), 0));
+                if (BackfilledIds.hasExact(verdict, own, nowMs + FRESH_MS)) {
+                    candidates.set(place, own);
                     questions.remove(place);
                 } else if (verdict.action() == Verdict.Action.VOID
-                        && candidates.get(place).stream()
-                                .noneMatch(one -> BackfilledVoids.isExact(verdict, one.click(), nowMs))) {
-                    open.add(verdict);
+                        && !BackfilledIds.hasExact(verdict, candidates.get(place), nowMs)) {
+                    inexact.put(place, verdict);
                 }
             }
-            lineages = Lineages.readAhead(history, Lineages.neededBy(open, nowMs));
-            questions
-                    .values()
-                    .removeIf(
-                            asked -> requireNonNull(lineages.get(asked.target().clickId()))
-                                            .attempts()
-                                    != null);
             return this;
+        }
+
+        /** Takes the voids of backfilled ids out of the search. */
+        private void takeLineages(Map<Lineage.Question, LineageRead> reads) {
+            lineages = List.copyOf(reads.values());
+            inexact.forEach((place, verdict) -> {
+                Lineage lineage = requireNonNull(reads.get(BackfilledIds.questionOf(verdict)))
+                        .lineage();
+                if (lineage != null) {
+                    // The screen must know which voids will wait. The read may be from before the latest click.
+                    List<Candidate> linked = lineage.candidates(verdict, nowMs);
+                    candidates.set(place, linked.isEmpty() ? candidates.get(place) : linked);
+                    questions.remove(place);
+                }
+            });
         }
 
         /** The rest, on this thread. */
@@ -203,16 +241,16 @@ final class VoidLookups {
                     questions.values().stream().map(Question::target).toList();
             Map<Target, List<Candidate>> found = NearClicks.find(history, targets, nowMs + FRESH_MS);
             return with(targets.stream()
-                    .map(target -> new Answer(nowMs, requireNonNull(found.get(target))))
+                    .map(target -> new Answer<>(nowMs, requireNonNull(found.get(target))))
                     .toList());
         }
 
         /** An answer to an earlier try is older, and the entry must be brought up from there. */
-        private Result with(List<Answer> answers) {
-            Iterator<Answer> next = answers.iterator();
+        private Result with(List<Answer<List<Candidate>>> answers) {
+            Iterator<Answer<List<Candidate>>> next = answers.iterator();
             questions
                     .keySet()
-                    .forEach(place -> candidates.set(place, next.next().candidates()));
+                    .forEach(place -> candidates.set(place, next.next().found()));
             return new Result(
                     answers.stream().mapToLong(Answer::stampMs).min().orElse(nowMs), candidates, filed, lineages);
         }

@@ -33,6 +33,15 @@ final class WriteBacklog {
         bytes += size;
     }
 
+    /** For a request that goes to wait for something else. */
+    @SuppressWarnings("ReferenceEquality") // A request is known by its future.
+    void remove(CompletableFuture<?> answer) {
+        admitted.stream().filter(one -> one.answer() == answer).findFirst().ifPresent(one -> {
+            admitted.remove(one);
+            bytes -= one.bytes();
+        });
+    }
+
     /** Also lets go of the requests that have their answer. */
     long bytes() {
         while (!admitted.isEmpty() && admitted.getFirst().answer().isDone()) {

@@ -4,12 +4,18 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -50,6 +56,9 @@ final class WritesCodec {
         write(out, findings.repeats().previous());
         write(out, findings.repeats().outlived());
         write(out, findings.clicks(), verdictsOf(writes.verdicts()));
+        if (findings.links() != null) {
+            write(out, findings.links());
+        }
         // Last and optional, since the entries of 0.2.0 end here.
         if (!writes.summed().isNone()) {
             out.writeUnsigned(writes.summed().saltedChanges());
@@ -58,7 +67,7 @@ final class WritesCodec {
         return out.toArray();
     }
 
-    static Writes decode(ByteReader in) {
+    static Writes decode(ByteReader in, boolean hasLinks) {
         int flags = in.readByte();
         Boundaries boundaries = new Boundaries(readInts(in), (flags & ROLLS) != 0, (flags & INFERRED) != 0);
         EntryDigest digest = new EntryDigest(in.readSigned(), in.readSigned());
@@ -74,7 +83,8 @@ final class WritesCodec {
                 in.readUnsigned(),
                 in.readSigned(),
                 new Repeats(readInts(in), readInts(in), readInts(in)),
-                readFound(in, verdictsOf(groups)));
+                readFound(in, verdictsOf(groups)),
+                hasLinks ? readLinks(in) : null);
         RowCounts summed = in.hasMore() ? new RowCounts(in.readUnsigned(), in.readUnsigned()) : RowCounts.NONE;
         return new Writes(boundaries, digest, stampMs, tick, groups, delivered, findings, summed);
     }
@@ -89,16 +99,47 @@ final class WritesCodec {
     private static void write(ByteWriter out, List<Writes.Found> clicks, List<Verdict> verdicts) {
         out.writeUnsigned(clicks.size());
         for (Writes.Found found : clicks) {
-            Charge click = found.click();
             out.writeUnsigned(found.index());
-            out.writeUnsigned(click.advertiserId());
-            out.writeUnsigned(click.adId());
-            out.writeUnsigned(click.eventTimeMs());
-            out.writeUnsigned(click.costMicros());
+            write(out, found.click());
             if (hasDistance(verdicts.get(found.index()))) {
                 out.writeUnsigned(found.distanceMs());
             }
         }
+    }
+
+    /** Each click once, with the places of its duplicates. */
+    private static void write(ByteWriter out, Links links) {
+        Map<Charge, IntArrayList> places = new LinkedHashMap<>();
+        links.clicks()
+                .forEach((place, click) ->
+                        places.computeIfAbsent(click, _ -> new IntArrayList(1)).add(place.intValue()));
+        out.writeUnsigned(places.size());
+        places.forEach((click, ofClick) -> {
+            write(out, click);
+            write(out, ofClick.toIntArray());
+        });
+    }
+
+    private static Links readLinks(ByteReader in) {
+        SortedMap<Integer, Charge> clicks = new TreeMap<>();
+        for (long left = in.readUnsigned(); left > 0; left--) {
+            Charge click = readClick(in);
+            for (int place : readInts(in)) {
+                clicks.put(place, click);
+            }
+        }
+        return new Links(clicks);
+    }
+
+    private static void write(ByteWriter out, Charge click) {
+        out.writeUnsigned(click.advertiserId());
+        out.writeUnsigned(click.adId());
+        out.writeUnsigned(click.eventTimeMs());
+        out.writeUnsigned(click.costMicros());
+    }
+
+    private static Charge readClick(ByteReader in) {
+        return new Charge(in.readUnsigned(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned());
     }
 
     /** Version 1 of the rules knows no distances. */
@@ -122,7 +163,7 @@ final class WritesCodec {
     private static List<Writes.Found> readFound(ByteReader in, List<Verdict> verdicts) {
         return readList(in, _ -> {
             int index = (int) in.readUnsigned();
-            Charge click = new Charge(in.readUnsigned(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned());
+            Charge click = readClick(in);
             return new Writes.Found(index, click, hasDistance(verdicts.get(index)) ? in.readUnsigned() : 0);
         });
     }

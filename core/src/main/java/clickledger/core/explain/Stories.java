@@ -185,8 +185,12 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         List<NearClicks.Target> targets = keys.stream()
                 .map(key -> new NearClicks.Target(key.clickId(), key.eventTimeMs(), null, 0, nowMs))
                 .toList();
-        Map<String, Lineage> lineages =
-                Lineages.read(history, keys.stream().collect(Collectors.toMap(ClickKey::clickId, _ -> 0L, Math::min)));
+        Map<String, Lineage> lineages = Lineages.read(
+                history,
+                keys.stream()
+                        .map(key -> new Lineage.Question(key.clickId(), key.eventTimeMs()))
+                        .toList(),
+                nowMs);
         Map<NearClicks.Target, List<Candidate>> ordinary = NearClicks.find(
                 history,
                 targets.stream()

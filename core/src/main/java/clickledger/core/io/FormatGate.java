@@ -42,6 +42,9 @@ public enum FormatGate {
     /** Backfilled attempts, their preview, and rules on a backfill's name. */
     BACKFILL(3),
 
+    /** A leader logs the clicks of the duplicates that voids wait for. Until then each replica searches for them. */
+    LOGGED_LINKS(4),
+
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */
     SPEND(3),

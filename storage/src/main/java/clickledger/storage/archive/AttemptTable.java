@@ -31,7 +31,7 @@ final class AttemptTable {
     static final int EVENT_TIME = 5;
     private static final int COST = 6;
     private static final int SOURCE = 7;
-    private static final int BACKFILL = 8;
+    static final int BACKFILL = 8;
 
     private AttemptTable() {}
 

@@ -73,6 +73,11 @@ final class SegmentReader implements ArchivedRows.Reader {
     }
 
     @Override
+    public boolean isBackfilledAt(long position) {
+        return !attemptsFile().isNull(AttemptTable.BACKFILL, attemptsBefore(position));
+    }
+
+    @Override
     public KnownClick clickAt(long position) {
         return AttemptTable.click(attemptsFile(), attemptsBefore(position));
     }

@@ -6,8 +6,11 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds which of a request's backfilled rows repeat stored attempts. Most of that is done off the loop, and the rest as its entry is proposed. */
@@ -46,6 +49,14 @@ final class BackfillProbe implements Runnable {
         }
     }
 
+    /** In place of the search of what was stored at its arrival. */
+    void believe(int[] duplicates) {
+        int count = rows.again().count();
+        Arrays.stream(duplicates).filter(place -> place >= 0 && place < count).forEach(near::set);
+        searchedTo = Objects.requireNonNull(atArrival).endPosition();
+        atArrival = null;
+    }
+
     /** The places of the rows that are near a stored attempt. */
     BitSet search(IdHistory history) {
         if (attempts.isEmpty()) {
@@ -54,7 +65,11 @@ final class BackfillProbe implements Runnable {
             }
         }
         if (searchedTo < history.endPosition()) {
-            near.or(history.nearStored(attempts, searchedTo));
+            int[] places = IntStream.range(0, attempts.size())
+                    .filter(place -> !near.get(place))
+                    .toArray();
+            history.nearStored(Arrays.stream(places).mapToObj(attempts::get).toList(), searchedTo).stream()
+                    .forEach(found -> near.set(places[found]));
             searchedTo = history.endPosition();
         }
         return near;

@@ -1,7 +1,5 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ids.Decision;
-import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.NearTimes;
 import clickledger.core.clicks.ids.Repeats;
@@ -24,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackfillRepeats {
     private final Segments segments;
-    private final IdHistory history;
+    private final SegmentHistory history;
     private final long stampMs;
 
     // The entry's valid attempts so far, of the ids that it has more than once.
     private final NearTimes earlier = new NearTimes();
     private final Set<String> earlierOrdinary = new HashSet<>();
 
-    BackfillRepeats(Segments segments, IdHistory history, long stampMs) {
+    BackfillRepeats(Segments segments, SegmentHistory history, long stampMs) {
         this.segments = segments;
         this.history = history;
         this.stampMs = stampMs;
@@ -119,15 +117,7 @@ final class BackfillRepeats {
                 return true;
             }
         }
-        SegmentHistory.Gatherer first = new SegmentHistory.Gatherer(
-                attempt.clickId(),
-                stampMs - ClickRules.HORIZON_MS,
-                stampMs,
-                stored -> stored.decision() != Decision.INVALID && repeats(attempt, stored.attempt()),
-                1,
-                new ArrayList<>());
-        history.sweep(List.of(first), false);
-        return first.isDone();
+        return history.backfillSearch().isRepeatedBy(attempt, stampMs);
     }
 
     private static boolean repeats(Attempt ordinary, Attempt stored) {

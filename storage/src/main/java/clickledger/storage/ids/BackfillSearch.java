@@ -6,16 +6,15 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** The searches of a history that go by event time, since a backfilled row's stamp says little of that. */
 record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters filters) {
@@ -28,7 +27,8 @@ record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters
             if (info.backfilled() != null) {
                 for (StoredAttempt click : history.read(
                         index,
-                        matches(index, sought.hashes(timeMs -> info.mayHaveBackfilled(timeMs, timeMs)), 0, true))) {
+                        history.locator(index)
+                                .clicks(sought.hashes(timeMs -> info.mayHaveBackfilled(timeMs, timeMs))))) {
                     if (wanted.contains(keyOf(click.attempt()))) {
                         found.put(keyOf(click.attempt()), click);
                     }
@@ -38,81 +38,86 @@ record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters
         return found;
     }
 
-    Set<String> backfilledAmong(Set<String> clickIds, long fromPosition) {
-        long[] hashes = history.hashesOf(clickIds);
-        Set<String> found = new HashSet<>();
-        for (int index = Math.max(0, history.indexOf(fromPosition)); index < history.segments(); index++) {
-            if (history.info(index).backfilled() != null) {
-                for (StoredAttempt stored : history.read(index, matches(index, hashes, fromPosition, false))) {
-                    if (stored.attempt().backfill() != null
-                            && clickIds.contains(stored.attempt().clickId())) {
-                        found.add(stored.attempt().clickId());
-                    }
-                }
-            }
-        }
-        return found;
-    }
-
+    /** The newest segments come first, since they settle the repeat of a request, and the next part of a backlog. */
     BitSet nearStored(List<Attempt> attempts, long fromPosition) {
         SoughtIds all =
                 SoughtIds.of(attempts.stream().map(BackfillSearch::keyOf).toList(), history);
-        Map<String, List<Integer>> openPlaces = new HashMap<>();
-        for (int place = 0; place < attempts.size(); place++) {
-            openPlaces
-                    .computeIfAbsent(attempts.get(place).clickId(), _ -> new ArrayList<>(1))
-                    .add(place);
-        }
-        BitSet near = new BitSet();
-        ObjLongConsumer<String> compare = (clickId, storedMs) -> {
-            List<Integer> places = openPlaces.get(clickId);
-            if (places != null) {
-                places.forEach(place -> near.set(
-                        place, ClickRules.areNear(storedMs, attempts.get(place).eventTimeMs())));
-                places.removeIf(near::get);
-            }
-        };
-        OldIdFilters.Search search =
-                (index, hashes) -> readTimes(index, matches(index, hashes, fromPosition, false), compare);
+        UnsettledRows rows = new UnsettledRows(attempts, history::hashOf);
+        OldIdFilters.Search search = (index, hashes) -> settle(index, rows.beginSegment(hashes), fromPosition, rows);
         if (fromPosition == 0) {
             filters.narrow(history, all, search);
         } else {
-            for (int index = Math.max(0, history.indexOf(fromPosition)); index < history.segments(); index++) {
+            for (int index = history.segments() - 1;
+                    index >= 0 && history.info(index).endPosition() > fromPosition;
+                    index--) {
                 search.in(index, all.near(history.info(index)));
             }
         }
-        return near;
+        return rows.near();
     }
 
-    private void readTimes(int index, List<Match> matches, ObjLongConsumer<String> into) {
-        if (matches.isEmpty() || history.rows(index) != null) {
-            history.read(index, matches)
-                    .forEach(stored -> into.accept(
-                            stored.attempt().clickId(), stored.attempt().eventTimeMs()));
-            return;
+    /** Whether an ordinary attempt with this stamp would repeat a stored one. Newest first, it passes only the rows since the last such. */
+    boolean isRepeatedBy(Attempt ordinary, long stampMs) {
+        long[] hashes = {history.hashOf(ordinary.clickId())};
+        long fromMs = stampMs - ClickRules.HORIZON_MS;
+        for (int index = history.segments() - 1;
+                index >= 0 && history.info(index).lastStampMs() >= fromMs;
+                index--) {
+            Matches matches = history.matches(index, hashes, 0, false);
+            if (!matches.isEmpty()
+                    && matches.newestFirst()
+                            .filter(match -> match.decision() != Decision.INVALID)
+                            .filter(isOrdinaryOrNear(index, ordinary.eventTimeMs()))
+                            .map(history.reader(index))
+                            .anyMatch(stored -> stored.stampMs() >= fromMs
+                                    && stored.attempt().clickId().equals(ordinary.clickId()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** It reads no more columns than it must, since the loop asks it of all the backfilled rows of an id. */
+    private Predicate<Match> isOrdinaryOrNear(int index, long timeMs) {
+        BufferedRows buffered = history.rows(index);
+        if (buffered != null) {
+            AttemptRows row = new AttemptRows(buffered.bytes());
+            return match -> buffered.blocks().moveTo(match.row(), row).backfill() == null
+                    || ClickRules.areNear(row.eventTimeMs(), timeMs);
         }
         SegmentInfo info = history.info(index);
         ArchivedRows.Reader reader = archive.open(info.number());
-        for (Match match : matches) {
-            long position = info.firstPosition() + match.row();
-            into.accept(reader.idAt(position), reader.eventTimeAt(position));
-        }
+        return match -> !reader.isBackfilledAt(info.firstPosition() + match.row())
+                || (info.mayHaveBackfilled(timeMs - ClickRules.HORIZON_MS, timeMs + ClickRules.HORIZON_MS)
+                        && ClickRules.areNear(reader.eventTimeAt(info.firstPosition() + match.row()), timeMs));
     }
 
-    /** Valid attempts only. The few rows since a position are scanned in memory, since that is asked on the loop. */
-    private List<Match> matches(int index, long[] hashes, long fromPosition, boolean clicksOnly) {
-        SegmentInfo info = history.info(index);
-        if (hashes.length == 0 || fromPosition >= info.endPosition()) {
-            return List.of();
+    private void settle(int index, long[] hashes, long fromPosition, UnsettledRows rows) {
+        if (hashes.length == 0) {
+            return;
         }
+        SegmentInfo info = history.info(index);
         int fromRow = (int) Math.max(0, fromPosition - info.firstPosition());
-        BufferedRows rows = fromPosition == 0 ? null : history.rows(index);
-        List<Match> matches = rows == null
-                ? history.locator(index).matches(hashes, clicksOnly)
-                : rows.marks().matchesFrom(fromRow, hashes, clicksOnly);
-        return matches.stream()
+        Matches matches = history.matches(index, hashes, fromRow, false);
+        if (matches.isEmpty()) {
+            return;
+        }
+        IntFunction<IdHistory.ClickKey> keys = keys(index);
+        matches.stream()
                 .filter(match -> match.row() >= fromRow && match.decision() != Decision.INVALID)
-                .toList();
+                .takeWhile(_ -> rows.needsMoreOfSegment())
+                .forEachOrdered(match -> rows.compareWith(keys.apply(match.row())));
+    }
+
+    /** Reads only the id and the event time of a segment's rows. */
+    private IntFunction<IdHistory.ClickKey> keys(int index) {
+        BufferedRows buffered = history.rows(index);
+        if (buffered != null) {
+            return row -> keyOf(buffered.attemptAt(row).toAttempt());
+        }
+        long first = history.info(index).firstPosition();
+        ArchivedRows.Reader reader = archive.open(history.info(index).number());
+        return row -> new IdHistory.ClickKey(reader.idAt(first + row), reader.eventTimeAt(first + row));
     }
 
     private static IdHistory.ClickKey keyOf(Attempt attempt) {

@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.model.AttemptRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,6 +90,13 @@ final class IdProbe implements IdIndex.Probe {
     @Override
     public boolean needsFewReads() {
         return backfill == null && searches.size() <= 1;
+    }
+
+    @Override
+    public void believe(Repeats found) {
+        if (backfill != null) {
+            backfill.believe(found.duplicates());
+        }
     }
 
     @Nullable

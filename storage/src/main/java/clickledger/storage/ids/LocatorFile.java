@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -194,12 +193,11 @@ final class LocatorFile implements Locator {
     }
 
     @Override
-    public List<Match> matches(long[] hashes, boolean clicksOnly) {
-        List<Match> matches = new ArrayList<>();
+    public Matches matches(long[] hashes, boolean clicksOnly) {
+        Matches matches = new Matches();
         for (int side = 0; side < (clicksOnly ? 1 : 2); side++) {
             addMatches(side, hashes, clicksOnly, matches);
         }
-        matches.sort(Comparator.comparingInt(Match::row));
         return matches;
     }
 
@@ -242,21 +240,22 @@ final class LocatorFile implements Locator {
     }
 
     /** The hashes are sorted, so each bucket is read once. */
-    private void addMatches(int side, long[] hashes, boolean clicksOnly, List<Match> matches) {
-        int readBucket = -1;
-        byte[] entries = {};
-        for (long hash : hashes) {
-            int bucket = (side << bucketBits) + HashRange.top(hash, bucketBits);
-            if (bucket != readBucket) {
-                readBucket = bucket;
-                entries = readBucket(bucket);
+    private void addMatches(int side, long[] hashes, boolean clicksOnly, Matches matches) {
+        for (int first = 0, end = 0; first < hashes.length; first = end) {
+            int bucket = HashRange.top(hashes[first], bucketBits);
+            while (end < hashes.length && HashRange.top(hashes[end], bucketBits) == bucket) {
+                end++;
             }
-            for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
-                long entry = entryAt(entries, at);
-                if (hasHash(entry, hash) && kindOf(entry) != MOVED) {
+            int[] bounds = bounds((side << bucketBits) + bucket, 1);
+            for (int from = bounds[0]; from < bounds[1]; from += SCAN_ENTRIES) {
+                byte[] entries = readEntries(from, Math.min(bounds[1], from + SCAN_ENTRIES));
+                for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
+                    long entry = entryAt(entries, at);
                     Decision decision = decisionOf(side == 1, kindOf(entry));
-                    if (!clicksOnly || decision == Decision.CLICK) {
-                        matches.add(new Match(valueOf(entry), decision));
+                    if (kindOf(entry) != MOVED
+                            && (!clicksOnly || decision == Decision.CLICK)
+                            && Arrays.binarySearch(hashes, first, end, hashOf(topOfHashes(bucket), entry)) >= 0) {
+                        matches.add(valueOf(entry), decision);
                     }
                 }
             }

@@ -74,10 +74,11 @@ final class OldIdFilters {
         this.budgetBytes = budgetBytes;
     }
 
-    /** Has each segment searched for the ids that it may hold near their times. */
+    /** Has each segment searched for the ids that it may hold near their times, newest first. */
     void narrow(SegmentHistory history, SoughtIds all, Search search) {
         LongSummaryStatistics times = Arrays.stream(all.eventTimesMs()).summaryStatistics();
         int[] indexes = IntStream.range(0, times.getCount() == 0 ? 0 : history.segments())
+                .map(age -> history.segments() - 1 - age)
                 .filter(index -> history.info(index)
                         .mayHaveEvents(times.getMin() - ClickRules.HORIZON_MS, times.getMax() + ClickRules.HORIZON_MS))
                 .toArray();

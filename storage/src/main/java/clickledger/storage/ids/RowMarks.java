@@ -3,9 +3,7 @@ package clickledger.storage.ids;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The locator of a segment in memory. Each of the first {@code count} marks is a row's hash, its kind,
@@ -52,12 +50,12 @@ record RowMarks(long[] marks, int count) implements Locator {
     }
 
     @Override
-    public List<Match> matches(long[] hashes, boolean clicksOnly) {
+    public Matches matches(long[] hashes, boolean clicksOnly) {
         return matchesFrom(0, hashes, clicksOnly);
     }
 
-    List<Match> matchesFrom(int fromRow, long[] hashes, boolean clicksOnly) {
-        List<Match> matches = new ArrayList<>();
+    Matches matchesFrom(int fromRow, long[] hashes, boolean clicksOnly) {
+        Matches matches = new Matches();
         boolean[] mayBeWanted = new boolean[1 << FILTER_BITS];
         for (long hash : hashes) {
             mayBeWanted[HashRange.top(hash, FILTER_BITS)] = true;
@@ -69,7 +67,7 @@ record RowMarks(long[] marks, int count) implements Locator {
             }
             int kind = kindOf(marks[row]);
             if (kind == CLICK || (!clicksOnly && kind != VERDICT)) {
-                matches.add(new Match(row, decisionOf(marks[row])));
+                matches.add(row, decisionOf(marks[row]));
             }
         }
         return matches;

@@ -25,13 +25,14 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches locators by stamp, without the fingerprint table, and confirms each match in the rows or the archive. */
 final class SegmentHistory implements IdHistory {
-    /** How many matches are read at a time, since one id can fill a segment. */
+    /** After so many rows, the seekers are asked whether they are done. */
     private static final int READ_ROWS = 1024;
 
     /** The work of a step, in rows read: about a tenth of a second. */
@@ -39,6 +40,13 @@ final class SegmentHistory implements IdHistory {
 
     /** What looking up one id in a locator costs, in rows read. */
     private static final int ROWS_A_LOOKUP = 10;
+
+    private enum Wanted {
+        CLICKS,
+        ATTEMPTS,
+        /** The attempts in segments that have a backfilled one. */
+        BESIDE_BACKFILLS
+    }
 
     private final IdHash hash;
     private final ArchivedRows archive;
@@ -99,7 +107,7 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public Map<ClickKey, StoredAttempt> backfilledClicks(List<ClickKey> keys) {
-        return hasBackfillSince(0) ? new BackfillSearch(this, archive, filters).clicks(keys) : Map.of();
+        return hasBackfillSince(0) ? backfillSearch().clicks(keys) : Map.of();
     }
 
     @Override
@@ -108,15 +116,8 @@ final class SegmentHistory implements IdHistory {
     }
 
     @Override
-    public Set<String> backfilledAmong(Set<String> clickIds, long fromPosition) {
-        return hasBackfillSince(0)
-                ? new BackfillSearch(this, archive, filters).backfilledAmong(clickIds, fromPosition)
-                : Set.of();
-    }
-
-    @Override
     public BitSet nearStored(List<Attempt> attempts, long fromPosition) {
-        return new BackfillSearch(this, archive, filters).nearStored(attempts, fromPosition);
+        return backfillSearch().nearStored(attempts, fromPosition);
     }
 
     private Map<ClickKey, StoredAttempt> ordinaryClicks(List<ClickKey> keys) {
@@ -148,18 +149,22 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public void sweep(List<? extends Seeker> seekers, boolean clicksOnly) {
-        sweep(seekers, clicksOnly, 0, Long.MAX_VALUE);
+        sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, 0, Long.MAX_VALUE);
     }
 
     @Override
     public long sweepStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition) {
-        return sweep(
-                seekers.stream().filter(seeker -> !seeker.isDone()).toList(), clicksOnly, fromPosition, ROWS_A_STEP);
+        return sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, fromPosition, ROWS_A_STEP);
     }
 
-    private long sweep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition, long maxWork) {
+    @Override
+    public long backfillsStep(List<? extends Seeker> seekers, long fromPosition) {
+        return sweep(seekers, Wanted.BESIDE_BACKFILLS, fromPosition, ROWS_A_STEP);
+    }
+
+    private long sweep(List<? extends Seeker> seekers, Wanted wanted, long fromPosition, long maxWork) {
         Queue<Seeker> ahead = new PriorityQueue<>(Comparator.comparingLong(Seeker::fromMs));
-        ahead.addAll(seekers);
+        seekers.stream().filter(seeker -> !seeker.isDone()).forEach(ahead::add);
         // The seekers whose attempts may be in the segment at hand. Most are done in their first one.
         Map<String, List<Seeker>> active = new HashMap<>();
         long[] hashes = {};
@@ -168,6 +173,9 @@ final class SegmentHistory implements IdHistory {
                 index < segments() && !(ahead.isEmpty() && active.isEmpty());
                 index++) {
             SegmentInfo info = info(index);
+            if (wanted == Wanted.BESIDE_BACKFILLS && info.backfilled() == null) {
+                continue;
+            }
             if (work >= maxWork) {
                 return info.firstPosition();
             }
@@ -182,21 +190,39 @@ final class SegmentHistory implements IdHistory {
                 hashes = hashesOf(active.keySet());
             }
             if (hashes.length > 0 && info.attempts() > 0) {
-                List<Match> matches = locator(index).matches(hashes, clicksOnly);
-                offer(index, matches, active);
-                work += (long) ROWS_A_LOOKUP * hashes.length + matches.size();
+                int fromRow = (int) Math.max(0, fromPosition - info.firstPosition());
+                Matches matches = matches(index, hashes, fromRow, wanted == Wanted.CLICKS);
+                for (List<Match> some = matches.from(fromRow, ROWS_A_STEP); !some.isEmpty(); ) {
+                    if (work >= maxWork) {
+                        return info.firstPosition() + some.getFirst().row();
+                    }
+                    work += some.size();
+                    some = offer(index, some, active)
+                            ? matches.from(some.getLast().row() + 1, ROWS_A_STEP)
+                            : List.of();
+                }
+                work += (long) ROWS_A_LOOKUP * hashes.length;
             }
         }
         return SWEPT;
     }
 
-    /** Takes the seekers that are done out of their lists. */
-    private void offer(int index, List<Match> matches, Map<String, List<Seeker>> active) {
-        int idsLeft = active.size();
+    /** At least those from a row on. The few newest rows, which the loop asks for, are scanned in memory. */
+    Matches matches(int index, long[] hashes, int fromRow, boolean clicksOnly) {
+        BufferedRows rows = fromRow == 0 ? null : rows(index);
+        return rows == null
+                ? locator(index).matches(hashes, clicksOnly)
+                : rows.marks().matchesFrom(fromRow, hashes, clicksOnly);
+    }
+
+    /** Takes the seekers that are done out of their lists, and tells whether any is left. */
+    private boolean offer(int index, List<Match> matches, Map<String, List<Seeker>> active) {
+        long idsLeft = active.values().stream().filter(ofId -> !ofId.isEmpty()).count();
+        Function<Match, StoredAttempt> reader = reader(index);
         for (int from = 0; from < matches.size() && idsLeft > 0; from += READ_ROWS) {
             Set<String> offered = new HashSet<>();
-            for (StoredAttempt stored :
-                    read(index, matches.subList(from, Math.min(matches.size(), from + READ_ROWS)))) {
+            for (Match match : matches.subList(from, Math.min(matches.size(), from + READ_ROWS))) {
+                StoredAttempt stored = reader.apply(match);
                 for (Seeker seeker : active.getOrDefault(stored.attempt().clickId(), List.of())) {
                     if (stored.stampMs() >= seeker.fromMs() && stored.stampMs() <= seeker.toMs()) {
                         seeker.take(stored);
@@ -210,6 +236,7 @@ final class SegmentHistory implements IdHistory {
                 idsLeft -= ofId.isEmpty() ? 1 : 0;
             }
         }
+        return idsLeft > 0;
     }
 
     @Override
@@ -218,7 +245,7 @@ final class SegmentHistory implements IdHistory {
         long[] hashes = {hashOf(clickId)};
         for (int index = indexOf(duplicate.position()); index >= 0; index--) {
             for (StoredAttempt click :
-                    read(index, locator(index).matches(hashes, true)).reversed()) {
+                    read(index, locator(index).clicks(hashes)).reversed()) {
                 if (click.position() < duplicate.position()
                         && click.attempt().clickId().equals(clickId)) {
                     return click;
@@ -236,6 +263,11 @@ final class SegmentHistory implements IdHistory {
                 && rolled.get(index).isMended()
                 && locatorFile(index).cameWithMove(hashOf(clickId), (int)
                         (position - info(index).firstPosition()));
+    }
+
+    @Override
+    public long mendedSegments() {
+        return rolled.stream().filter(Segment::isMended).count();
     }
 
     @Override
@@ -281,7 +313,7 @@ final class SegmentHistory implements IdHistory {
                 index < segments() && info(index).firstPosition() < position && hashes.length > 0;
                 index++) {
             if (info(index).mayHaveEvents(fromEventMs, toEventMs - 1)) {
-                read(index, locator(index).matches(hashes, true)).stream()
+                read(index, locator(index).clicks(hashes)).stream()
                         .filter(click -> click.position() < position
                                 && clickIds.contains(click.attempt().clickId()))
                         .filter(click -> click.attempt().eventTimeMs() >= fromEventMs
@@ -302,25 +334,28 @@ final class SegmentHistory implements IdHistory {
         return new SegmentSearch(this, archive);
     }
 
+    BackfillSearch backfillSearch() {
+        return new BackfillSearch(this, archive, filters);
+    }
+
     List<StoredAttempt> read(int index, List<Match> matches) {
-        List<StoredAttempt> attempts = new ArrayList<>();
-        if (matches.isEmpty()) {
-            return attempts;
+        return matches.isEmpty()
+                ? List.of()
+                : matches.stream().map(reader(index)).toList();
+    }
+
+    /** Rising rows share their reads. */
+    Function<Match, StoredAttempt> reader(int index) {
+        BufferedRows rows = rows(index);
+        if (rows != null) {
+            return match -> rows.storedAt(match.row());
         }
         SegmentInfo info = info(index);
-        BufferedRows rows = rows(index);
-        if (rows == null) {
-            ArchivedRows.Reader reader = archive.open(info.number());
-            for (Match match : matches) {
-                ArchivedRows.Row row = reader.attemptAt(info.firstPosition() + match.row());
-                attempts.add(new StoredAttempt(row.position(), row.stampMs(), row.attempt(), match.decision()));
-            }
-            return attempts;
-        }
-        for (Match match : matches) {
-            attempts.add(rows.storedAt(match.row()));
-        }
-        return attempts;
+        ArchivedRows.Reader reader = archive.open(info.number());
+        return match -> {
+            ArchivedRows.Row row = reader.attemptAt(info.firstPosition() + match.row());
+            return new StoredAttempt(row.position(), row.stampMs(), row.attempt(), match.decision());
+        };
     }
 
     long hashOf(String clickId) {

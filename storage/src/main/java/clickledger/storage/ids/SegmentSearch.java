@@ -9,14 +9,15 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Scans segments: their rows while the index has them, and after that the archive, with the locators' decisions. */
@@ -171,8 +172,10 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
                 .sorted()
                 .distinct()
                 .toArray();
-        Map<Integer, Decision> some = new HashMap<>();
-        locator.matches(hashes, false).forEach(match -> some.put(match.row(), match.decision()));
+        Set<Integer> wanted = rows.stream().map(stretch::rowOf).collect(Collectors.toSet());
+        Map<Integer, Decision> some = locator.matches(hashes, false).stream()
+                .filter(match -> wanted.contains(match.row()))
+                .collect(Collectors.toMap(Match::row, Match::decision));
         return some::get;
     }
 

@@ -194,7 +194,9 @@ public final class SegmentedIdIndex implements IdIndex {
             hasBackfill |= ((IdProbe) probe).backfill != null;
         }
         EntryLookup byStamps = lookup.of(attempts, probes, stampMs);
-        return hasBackfill ? byStamps.correctBy(new BackfillRepeats(segments, history(), stampMs), probes) : byStamps;
+        return hasBackfill
+                ? byStamps.correctBy(new BackfillRepeats(segments, segmentHistory(), stampMs), probes)
+                : byStamps;
     }
 
     @Override
@@ -323,6 +325,10 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public IdHistory history() {
+        return segmentHistory();
+    }
+
+    private SegmentHistory segmentHistory() {
         return new SegmentHistory(hash, archive, segments.rolled(), segments.open(), lastBackfillMs, filters);
     }
 

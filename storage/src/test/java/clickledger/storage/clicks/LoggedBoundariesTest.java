@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.ByteReader;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.migration.Migration;
@@ -37,7 +38,7 @@ class LoggedBoundariesTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aReplicaWithOtherLimitsEndsEverythingWhereTheLeaderDid(long seed) {
-        LoneShard leader = afterRandomTraffic(seed);
+        LoneShard leader = afterRandomTraffic(seed, FormatVersion.newest());
 
         assertGoesOnFrom(leader, replay(leader.log));
     }
@@ -119,14 +120,15 @@ class LoggedBoundariesTest {
     }
 
     private static LoneShard withEntriesOf020(long seed) {
-        LoneShard leader = afterRandomTraffic(seed);
+        LoneShard leader = afterRandomTraffic(seed, 3);
         leader.log.removeIf(entry -> Header.read(entry, 0).version() == 2);
         return leader;
     }
 
-    private static LoneShard afterRandomTraffic(long seed) {
+    private static LoneShard afterRandomTraffic(long seed, int formatVersion) {
         Random random = new Random(seed);
         LoneShard leader = shard(SMALL_SEGMENTS);
+        leader.formatVersion = formatVersion;
         // Since it never learns of a delivery, its log lets a replay deliver every batch again.
         leader.ledgers.forEach(ledger -> ledger.losingAnswers = true);
         long nowMs = START_MS;

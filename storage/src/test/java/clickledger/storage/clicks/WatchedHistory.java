@@ -14,6 +14,10 @@ final class WatchedHistory {
     final IdIndex.Factory factory = watched(IdIndex.Factory.class, SegmentedIdIndex.factory(64 << 20, 8 << 20));
     long steps;
     long attemptsRead;
+
+    /** Searches of any kind, whole or a step. */
+    long searches;
+
     Runnable beforeStep = () -> {};
 
     private record Counting(Seeker seeker, String clickId, long fromMs, long toMs, Runnable count) implements Seeker {
@@ -32,7 +36,8 @@ final class WatchedHistory {
     private <T> T watched(Class<T> type, T real) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    if (method.getName().equals("sweepStep")) {
+                    searches += method.getName().matches("sweep.*|backfillsStep|backfilledAmong|nearStored") ? 1 : 0;
+                    if (method.getName().endsWith("Step")) {
                         steps++;
                         beforeStep.run();
                         arguments[0] = ((List<?>) arguments[0])

@@ -102,6 +102,11 @@ final class ModelArchive implements ArchivedRows {
         }
 
         @Override
+        public boolean isBackfilledAt(long position) {
+            return attemptAt(position).attempt().backfill() != null;
+        }
+
+        @Override
         public long stampAt(long position) {
             return attemptAt(position).stampMs();
         }

@@ -39,6 +39,8 @@ public interface ArchivedRows {
 
         long eventTimeAt(long position);
 
+        boolean isBackfilledAt(long position);
+
         /** The attempt taken as a click that has had no duplicate. */
         KnownClick clickAt(long position);
 

@@ -34,7 +34,7 @@ public interface IdHistory {
     void sweep(List<? extends Seeker> seekers, boolean clicksOnly);
 
     /**
-     * A part of a {@link #sweep}: a moment's work, or one segment's if that is more. The rest may be done on a later history.
+     * A part of a {@link #sweep}: a moment's work, or one segment's lookups if that is more. The rest may be done on a later history.
      *
      * @param fromPosition 0 at first, and then what the step before gave
      */
@@ -46,6 +46,9 @@ public interface IdHistory {
 
     /** Whether this replica took the click at this position for a duplicate until a mend, as far as it can still tell. */
     boolean wasRestored(String clickId, long position);
+
+    /** How many of its segments have mended decisions. It reads nothing. */
+    long mendedSegments();
 
     /** The verdicts at these positions, as far as they are still kept. */
     Map<Long, VerdictRow> verdictsAt(Collection<Long> positions);
@@ -71,8 +74,8 @@ public interface IdHistory {
     /** Whether a backfilled attempt may be stamped at or after this time. It reads nothing. */
     boolean hasBackfillSince(long stampMs);
 
-    /** Those of the ids that have a valid backfilled attempt at or after a position. */
-    Set<String> backfilledAmong(Set<String> clickIds, long fromPosition);
+    /** A {@link #sweepStep} that passes over the segments with no valid backfilled attempt. */
+    long backfillsStep(List<? extends Seeker> seekers, long fromPosition);
 
     /** The places of the attempts whose id has a valid one, at or after a position, with an event time within the horizon. */
     BitSet nearStored(List<Attempt> attempts, long fromPosition);

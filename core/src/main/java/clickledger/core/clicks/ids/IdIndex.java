@@ -91,6 +91,9 @@ public interface IdIndex extends AutoCloseable {
 
         /** Whether they are a moment's work if the files are cached. */
         boolean needsFewReads();
+
+        /** Spares its backfilled attempts their search, given what a lookup found at this position and stamp before a roll. */
+        void believe(Repeats found);
     }
 
     /** What {@link #lookUp} found. It holds until the next call of the index. */

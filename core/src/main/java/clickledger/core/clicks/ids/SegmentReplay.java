@@ -11,6 +11,9 @@ import java.util.List;
 public final class SegmentReplay implements RawSegment.Visitor {
     /** Hears of the rows as they are stored. */
     public interface Listener {
+        /** Consecutive attempts with one stamp, just before they are stored. */
+        default void coming(AttemptRows attempts, Repeats repeats, long stampMs) {}
+
         default void attempts(AttemptColumns rows, int[] duplicates, long position, long stampMs) {}
 
         /** Consecutive verdicts with one stamp, just before they are stored. */
@@ -70,6 +73,7 @@ public final class SegmentReplay implements RawSegment.Visitor {
             AttemptRows attempts = new AttemptRows(packed.get(i));
             index.expire(run.stampMs());
             Repeats repeats = index.lookUp(attempts.again(), run.stampMs()).repeats();
+            listener.coming(attempts.again(), repeats, run.stampMs());
             index.appendAttempts(
                     attempts,
                     run.stampMs(),

@@ -87,7 +87,9 @@ final class IdReplay {
     List<StampRange> seekers(Map<ClickKey, StoredAttempt> likelyClicks, Set<String> backfilledIds) {
         List<StampRange> needed = new ArrayList<>();
         if (backfilledIds.contains(clickId)) {
-            lineage = new Lineage();
+            lineage = new Lineage(verdicts.stream()
+                    .map(row -> new Lineage.Question(clickId, row.verdict().eventTimeMs()))
+                    .toList());
             needed.add(range(0, Long.MAX_VALUE));
         }
         voids().forEach(row -> {

@@ -20,11 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One search of a shard's history for the clicks that event times name, in steps. It reads files, so use it off the loop, and on
- * one thread at a time.
- */
-public final class NearClicks {
+/** Searches for the clicks that event times name. */
+public final class NearClicks implements SteppedSearch<NearClicks.Target, List<Candidate>> {
     /**
      * What is sought.
      *
@@ -177,24 +174,22 @@ public final class NearClicks {
 
     /** All {@link #step steps} at once. */
     public static Map<Target, List<Candidate>> find(IdHistory history, Collection<Target> targets, long untilMs) {
-        Map<Target, List<Candidate>> found = new HashMap<>();
-        for (NearClicks search = new NearClicks(targets, untilMs, IdHistory.SWEPT); !search.isDone(); ) {
-            found.putAll(search.step(history));
-        }
-        return found;
+        return new NearClicks(targets, untilMs, IdHistory.SWEPT).finish(history);
     }
 
+    @Override
     public boolean isDone() {
         return seekers.isEmpty() && open.isEmpty();
     }
 
-    /** Gives up the search for all other ids. */
+    @Override
     public void keepOnly(Set<String> clickIds) {
         seekers.removeIf(seeker -> !clickIds.contains(seeker.clickId()));
         open.values().forEach(targets -> targets.removeIf(target -> !clickIds.contains(target.clickId)));
     }
 
     /** For each target whose search has ended in this step, its advertiser's clicks within the horizon, as far as they may be the nearest. */
+    @Override
     public Map<Target, List<Candidate>> step(IdHistory current) {
         Map<Target, List<Candidate>> found = new HashMap<>();
         history = current;

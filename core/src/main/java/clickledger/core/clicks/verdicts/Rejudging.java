@@ -110,7 +110,7 @@ public final class Rejudging {
                 id, new IdReplay(id, Objects.requireNonNull(byId.get(id)).values(), history, rows, oldestKeptMs)));
         Map<ClickKey, StoredAttempt> likely = rows.clicks(
                 replays.values().stream().flatMap(IdReplay::likelyClicks).toList());
-        Set<String> backfilled = rows.backfilledAmong(replays.keySet(), 0);
+        Set<String> backfilled = Lineages.backfilledAmong(rows, replays.keySet(), now.stampMs());
         rows.sweep(
                 replays.values().stream()
                         .flatMap(replay -> replay.seekers(likely, backfilled).stream())

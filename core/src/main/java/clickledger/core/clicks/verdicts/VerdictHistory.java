@@ -145,13 +145,8 @@ public final class VerdictHistory {
     boolean addLinked(Charge click, long eventTimeMs, boolean backfilled, Moment now, VoidChanges changes) {
         boolean changed = false;
         for (VerdictKey key : keys.values()) {
-            boolean waits = backfilled
-                    ? key.state == State.WAITING && eventTimeMs - key.voidMs <= HORIZON_MS
-                    : key.isWaitingAt(now.stampMs());
-            if (waits
-                    && !key.takesAnyClick
-                    && Candidate.mayName(key.voidMs, key.advertiserId, click)
-                    && (key.eventTimeMs == null || ClickRules.areNear(key.eventTimeMs, eventTimeMs))) {
+            if (key.waitsFor(eventTimeMs, backfilled, now.stampMs())
+                    && Candidate.mayName(key.voidMs, key.advertiserId, click)) {
                 stand(key, click, now, changes);
                 changed = true;
             }

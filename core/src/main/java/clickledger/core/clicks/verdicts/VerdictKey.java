@@ -59,6 +59,14 @@ public final class VerdictKey {
         return state == State.WAITING && stampMs - voidMs <= ClickRules.VOID_WAIT_MS;
     }
 
+    /** Whether a valid attempt ends its wait, if it can name that attempt's click. A void of version 1 waits only for a new click. */
+    boolean waitsFor(long attemptTimeMs, boolean backfilled, long stampMs) {
+        boolean waits = backfilled
+                ? state == State.WAITING && attemptTimeMs - voidMs <= ClickRules.HORIZON_MS
+                : isWaitingAt(stampMs);
+        return waits && !takesAnyClick && (eventTimeMs == null || ClickRules.areNear(eventTimeMs, attemptTimeMs));
+    }
+
     boolean mayStillTakeAClick(long stampMs) {
         return takesAnyClick ? isWaitingAt(stampMs) : waitsForBackfillAt(stampMs);
     }

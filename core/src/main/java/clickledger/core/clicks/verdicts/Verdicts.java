@@ -7,10 +7,13 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +40,7 @@ public final class Verdicts {
         VerdictHistory history;
         final long storedWaitingSinceMs;
         boolean changed;
+        boolean hasRecalled;
 
         Open(VerdictHistory history) {
             this.history = history;
@@ -202,17 +206,64 @@ public final class Verdicts {
         }
     }
 
-    /** Lets any voids that wait for these attempts take effect. {@code first} is that of the first row. The index has them already. */
-    public void addAttempts(AttemptColumns rows, IntFunction<ItemStatus> statuses, Moment first, IdIndex ids) {
+    /**
+     * Lets any voids that wait for these attempts take effect. The index has them already.
+     *
+     * @param links gives what {@link Links} has for a row
+     * @param first that of the first row
+     */
+    public void addAttempts(
+            AttemptColumns rows,
+            IntFunction<ItemStatus> statuses,
+            IntFunction<@Nullable Charge> links,
+            Moment first,
+            IdIndex ids) {
         if (store.anyWaiting(first.stampMs()) || rows.hasBackfilled()) {
             for (int row = 0; row < rows.size(); row++) {
                 if (rows.isBackfilled(row) || store.mayBeWaiting(rows.array(), rows.start(row))) {
                     addAttempt(
-                            rows, row, statuses.apply(row), new Moment(first.position() + row, first.stampMs()), ids);
+                            rows,
+                            row,
+                            statuses.apply(row),
+                            links.apply(row),
+                            new Moment(first.position() + row, first.stampMs()),
+                            ids);
                 }
             }
             commit(first.stampMs());
         }
+    }
+
+    /** The places of those of an entry's duplicates that may end the wait of a void. It changes nothing. */
+    public BitSet awaited(AttemptRows row, int[] duplicates, IdHistory stored, long stampMs) {
+        record Duplicate(int place, long eventTimeMs, boolean isBackfilled) {}
+        Map<String, List<Duplicate>> byId = new LinkedHashMap<>();
+        for (int place = 0, next = 0; next < duplicates.length && row.next(); place++) {
+            if (duplicates[next] == place) {
+                next++;
+                if (row.backfill() != null || store.mayBeWaiting(row.array(), row.start())) {
+                    byId.computeIfAbsent(ClickIds.unpack(row.array(), row.start()), _ -> new ArrayList<>())
+                            .add(new Duplicate(place, row.eventTimeMs(), row.backfill() != null));
+                }
+            }
+        }
+        BitSet awaited = new BitSet();
+        byId.forEach((clickId, ofId) -> {
+            if (!store.mayBePutSince(clickId, stampMs - ClickRules.BACKFILL_WAIT_MS)) {
+                return;
+            }
+            VerdictHistory history = load(clickId, stampMs);
+            if (ofId.stream().anyMatch(Duplicate::isBackfilled)) {
+                recallWaits(history, stored, stampMs);
+            }
+            for (Duplicate one : ofId) {
+                awaited.set(
+                        one.place(),
+                        history.keys.values().stream()
+                                .anyMatch(key -> key.waitsFor(one.eventTimeMs(), one.isBackfilled(), stampMs)));
+            }
+        });
+        return awaited;
     }
 
     public Outlook outlook(long stampMs) {
@@ -239,7 +290,8 @@ public final class Verdicts {
         };
     }
 
-    private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now, IdIndex ids) {
+    private void addAttempt(
+            AttemptColumns rows, int row, ItemStatus status, @Nullable Charge linked, Moment now, IdIndex ids) {
         if (status != ItemStatus.ACCEPTED && status != ItemStatus.DUPLICATE) {
             return;
         }
@@ -249,7 +301,8 @@ public final class Verdicts {
             return;
         }
         Open id = open(clickId, now.stampMs());
-        if (backfilled && id.history.shedMs != VerdictKey.NEVER) {
+        if (backfilled && !id.hasRecalled && id.history.shedMs != VerdictKey.NEVER) {
+            id.hasRecalled = true;
             recallWaits(id.history, ids.history(), now.stampMs());
         }
         if (id.history.waitingSinceMs() == NOT_WAITING) {
@@ -257,11 +310,8 @@ public final class Verdicts {
         }
         Charge attempt =
                 new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
-        Lineage lineage = status == ItemStatus.ACCEPTED
-                ? null
-                : Lineages.read(ids.history(), Map.of(clickId, now.stampMs())).get(clickId);
-        Charge click = lineage == null ? attempt : lineage.clickAt(now.position());
-        if (lineage == null && !backfilled) {
+        Charge click = status == ItemStatus.ACCEPTED ? attempt : linked;
+        if (!backfilled && (status == ItemStatus.ACCEPTED || linked == null)) {
             id.changed |= id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
         } else if (click != null && isKeptByAll(click, now.stampMs())) {
             id.changed |= id.history.addLinked(click, attempt.eventTimeMs(), backfilled, now, changes);
@@ -270,7 +320,8 @@ public final class Verdicts {
 
     /** Replicas drop old segments at different moments, and must not differ by that. The recount voids an older click. */
     private static boolean isKeptByAll(Charge click, long stampMs) {
-        return click.eventTimeMs() - ClickRules.MAX_AHEAD_MS >= stampMs - IdIndex.HISTORY_MS;
+        return !click.equals(Links.LOST)
+                && click.eventTimeMs() - ClickRules.MAX_AHEAD_MS >= stampMs - IdIndex.HISTORY_MS;
     }
 
     /** A void's key may be shed after a day, though it still waits for a backfill. */

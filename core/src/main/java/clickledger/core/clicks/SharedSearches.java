@@ -4,11 +4,7 @@ import static clickledger.core.clicks.Writes.VerdictGroup.FRESH_MS;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.verdicts.Candidate;
-import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.clicks.verdicts.NearClicks;
-import clickledger.core.clicks.verdicts.NearClicks.Target;
+import clickledger.core.clicks.verdicts.SteppedSearch;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
@@ -21,16 +17,17 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's searches for the clicks of voids. One can take minutes, so it belongs to the void and not to the request: the
- * request is refused before its sender gives up, and a repeat joins the search or gets its result. A search that nobody asks
- * for any more is dropped. On the loop only.
+ * A leader's searches of one kind, for targets of type {@code T}. One can take minutes, so it belongs to the question and not to the
+ * request: the request is refused before its sender gives up, and a repeat joins the search or gets its result. A search that nobody
+ * asks for any more is dropped. On the loop only.
  */
-final class VoidSearches {
+final class SharedSearches<T, A> {
     /** Leaves a second of the gateway's four for storing. */
     private static final long WAIT_MS = 3000;
 
@@ -42,36 +39,32 @@ final class VoidSearches {
     /** A quicker search is simply done again. */
     private static final long SLOW_MS = 500;
 
-    private static final int MAX_SMALL_VOIDS = 100;
+    private static final int MAX_SMALL_QUESTIONS = 100;
 
     /** As many as one request can have. */
     private static final int MAX_KEPT_ANSWERS = 10_000;
 
-    /** For the waiting requests and their voids. An author may hold as much as it leaves free. */
+    /** For the waiting requests and their questions. An author may hold as much as it leaves free. */
     private static final long MAX_BYTES = 32 << 20;
 
-    private static final int VOID_BYTES = 1024;
+    private static final int QUESTION_BYTES = 1024;
 
-    /**
-     * What a void and its repeats have in common.
-     *
-     * @param latestClick of the id, so that a repeat never gets an answer from before that click
-     */
-    record Key(
-            String author,
-            String verdictId,
-            String clickId,
-            long eventTimeMs,
-            @Nullable Long advertiserId,
-            @Nullable Charge latestClick) {}
-
-    record Question(Key key, Target target) {}
+    /** @param key equal for the questions that share an answer */
+    record Question<T>(Object key, String clickId, T target) {}
 
     /** It covers all that was stored up to the stamp. */
-    record Answer(long stampMs, List<Candidate> candidates) {}
+    record Answer<A>(long stampMs, A found) {}
+
+    /**
+     * A request that waits for answers.
+     *
+     * @param author whose turns and memory it uses
+     * @param sinceMs the loop's time at which its wait began
+     */
+    record Asker(String author, int bytes, long sinceMs) {}
 
     private final class Sought {
-        final Question question;
+        final Question<T> question;
         final Line line;
         final long beganStampMs = stampMs.getAsLong();
         final long beganMs = loop.elapsedMs();
@@ -80,12 +73,12 @@ final class VoidSearches {
         boolean isDropped;
 
         @Nullable
-        Answer answer;
+        Answer<A> answer;
 
         @Nullable
         Throwable failure;
 
-        Sought(Question question, Line line) {
+        Sought(Question<T> question, Line line) {
             this.question = question;
             this.line = line;
         }
@@ -99,13 +92,21 @@ final class VoidSearches {
         }
     }
 
-    private record Waiter(
-            long sinceMs, String author, int bytes, List<Sought> voids, CompletableFuture<List<Answer>> answers) {}
+    private final class Waiter {
+        final Asker asker;
+        final List<Sought> asked;
+        final CompletableFuture<List<Answer<A>>> answers = new CompletableFuture<>();
+
+        Waiter(Asker asker, List<Sought> asked) {
+            this.asker = asker;
+            this.asked = asked;
+        }
+    }
 
     /** An author's single voids don't wait for its files of thousands. */
     private record LineName(String author, boolean isLarge) {}
 
-    /** Runs one search at a time. The voids that come meanwhile share the next, and so the reads of their ids. */
+    /** Runs one search at a time. The questions that come meanwhile share the next, and so the reads of their ids. */
     private final class Line {
         final LineName name;
         final Set<Sought> next = new LinkedHashSet<>();
@@ -123,19 +124,18 @@ final class VoidSearches {
                 lines.remove(name);
                 return;
             }
-            List<Target> targets =
-                    running.stream().map(one -> one.question.target()).toList();
-            step(new NearClicks(targets, stampMs.getAsLong() + FRESH_MS, ids.nextPosition()));
+            List<T> targets = running.stream().map(one -> one.question.target()).toList();
+            step(newSearch.apply(targets));
         }
 
-        private void step(NearClicks search) {
+        private void step(SteppedSearch<T, A> search) {
             loop.whenDone(steps.run(name.author(), search::step), (found, failure) -> {
                 for (Sought one : running) {
                     if (failure != null) {
                         one.failure = failure;
                         drop(one);
                     } else if (found.containsKey(one.question.target())) {
-                        one.answer = new Answer(one.beganStampMs, found.get(one.question.target()));
+                        one.answer = new Answer<>(one.beganStampMs, found.get(one.question.target()));
                         one.wasSlow = loop.elapsedMs() - one.beganMs >= SLOW_MS;
                     }
                 }
@@ -143,9 +143,8 @@ final class VoidSearches {
                 if (running.isEmpty()) {
                     begin();
                 } else {
-                    search.keepOnly(running.stream()
-                            .map(one -> one.question.key().clickId())
-                            .collect(toSet()));
+                    search.keepOnly(
+                            running.stream().map(one -> one.question.clickId()).collect(toSet()));
                     step(search);
                 }
                 answerWaiters();
@@ -153,72 +152,72 @@ final class VoidSearches {
         }
     }
 
-    private final IdIndex ids;
+    private final Function<List<T>, SteppedSearch<T, A>> newSearch;
     private final Loop loop;
     private final LongSupplier stampMs;
     private final HistorySearches steps;
     private final Map<LineName, Line> lines = new LinkedHashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
 
-    /** The voids whose answer no request has taken. */
-    private final Map<Key, Sought> sought = new HashMap<>();
+    /** The questions whose answer no request has taken. */
+    private final Map<Object, Sought> sought = new HashMap<>();
 
     /** Slow answers that were taken. A rejected void leaves no key in the shard, and its sender may not have heard. */
-    private final SequencedMap<Key, Sought> kept = new LinkedHashMap<>();
+    private final SequencedMap<Object, Sought> kept = new LinkedHashMap<>();
 
     private final Map<String, Long> bytesByAuthor = new HashMap<>();
     private long heldBytes;
     private boolean isLooking;
 
-    VoidSearches(IdIndex ids, Loop loop, LongSupplier stampMs) {
-        this.ids = ids;
+    SharedSearches(
+            HistorySearches steps, Loop loop, LongSupplier stampMs, Function<List<T>, SteppedSearch<T, A>> newSearch) {
+        this.steps = steps;
         this.loop = loop;
         this.stampMs = stampMs;
-        steps = new HistorySearches(ids, loop);
+        this.newSearch = newSearch;
     }
 
-    /**
-     * Gives the answers in order, or fails with {@code OVERLOADED} while the search goes on.
-     *
-     * @param bytes of the request that waits for them
-     */
-    CompletableFuture<List<Answer>> find(List<Question> questions, int bytes) {
-        String author = questions.getFirst().key().author();
+    /** Gives the answers in order, or fails with {@code OVERLOADED} while the search goes on. */
+    CompletableFuture<List<Answer<A>>> find(Asker asker, List<Question<T>> questions) {
+        if (questions.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        String author = asker.author();
         boolean isFull = bytesByAuthor.getOrDefault(author, 0L) >= MAX_BYTES - heldBytes;
-        List<Sought> voids = new ArrayList<>();
-        for (Question question : questions) {
+        List<Sought> asked = new ArrayList<>();
+        for (Question<T> question : questions) {
             Sought one = earlier(question.key());
             if (one == null && !isFull) {
-                one = add(question, questions.size() > MAX_SMALL_VOIDS);
+                one = add(author, question, questions.size() > MAX_SMALL_QUESTIONS);
             }
             if (one != null) {
                 one.askedMs = loop.elapsedMs();
-                voids.add(one);
+                asked.add(one);
             }
         }
         lines.values().stream().filter(line -> line.running.isEmpty()).toList().forEach(Line::begin);
         lookLater();
-        // An author's own voids may be what fills its share, so it can always take their answers.
-        if (voids.size() == questions.size() && voids.stream().allMatch(one -> one.answer != null)) {
-            return CompletableFuture.completedFuture(take(voids));
+        // An author's own questions may be what fills its share, so it can always take their answers.
+        if (asked.size() == questions.size() && asked.stream().allMatch(one -> one.answer != null)) {
+            return CompletableFuture.completedFuture(take(asked));
         }
         if (isFull) {
             return CompletableFuture.failedFuture(stillSearching());
         }
-        Waiter waiter = new Waiter(loop.elapsedMs(), author, bytes, voids, new CompletableFuture<>());
+        Waiter waiter = new Waiter(asker, asked);
         waiters.add(waiter);
-        charge(author, bytes);
-        return waiter.answers();
+        charge(author, asker.bytes());
+        return waiter.answers;
     }
 
     /** Ends all searches, and refuses the requests that wait for them. */
     void stop(Refusal why) {
         List.copyOf(sought.values()).forEach(this::drop);
         kept.clear();
-        endWaits(_ -> true).forEach(waiter -> waiter.answers().completeExceptionally(why));
+        endWaits(_ -> true).forEach(waiter -> waiter.answers.completeExceptionally(why));
     }
 
-    private @Nullable Sought earlier(Key key) {
+    private @Nullable Sought earlier(Object key) {
         Sought one = sought.getOrDefault(key, kept.get(key));
         if (one == null || one.isFresh()) {
             return one;
@@ -227,26 +226,25 @@ final class VoidSearches {
         return null;
     }
 
-    private Sought add(Question question, boolean isLarge) {
-        String author = question.key().author();
+    private Sought add(String author, Question<T> question, boolean isLarge) {
         Sought one = new Sought(question, lines.computeIfAbsent(new LineName(author, isLarge), Line::new));
         one.line.next.add(one);
         sought.put(question.key(), one);
-        charge(author, VOID_BYTES);
+        charge(author, QUESTION_BYTES);
         return one;
     }
 
     private void drop(Sought one) {
-        Key key = one.question.key();
+        Object key = one.question.key();
         if (sought.remove(key, one)) {
             one.isDropped = true;
-            charge(key.author(), -VOID_BYTES);
+            charge(one.line.name.author(), -QUESTION_BYTES);
             one.line.next.remove(one);
         }
     }
 
-    private List<Answer> take(List<Sought> voids) {
-        for (Sought one : voids) {
+    private List<Answer<A>> take(List<Sought> asked) {
+        for (Sought one : asked) {
             drop(one);
             if (one.wasSlow) {
                 kept.putLast(one.question.key(), one);
@@ -255,26 +253,25 @@ final class VoidSearches {
                 kept.pollFirstEntry();
             }
         }
-        return voids.stream().map(one -> requireNonNull(one.answer)).toList();
+        return asked.stream().map(one -> requireNonNull(one.answer)).toList();
     }
 
     private void answerWaiters() {
         for (Waiter waiter :
-                endWaits(each -> each.voids().stream().allMatch(one -> one.answer != null || one.failure != null))) {
-            waiter.voids().stream()
+                endWaits(each -> each.asked.stream().allMatch(one -> one.answer != null || one.failure != null))) {
+            waiter.asked.stream()
                     .map(one -> one.failure)
                     .filter(Objects::nonNull)
                     .findFirst()
                     .ifPresentOrElse(
-                            waiter.answers()::completeExceptionally,
-                            () -> waiter.answers().complete(take(waiter.voids())));
+                            waiter.answers::completeExceptionally, () -> waiter.answers.complete(take(waiter.asked)));
         }
     }
 
     private List<Waiter> endWaits(Predicate<Waiter> isOver) {
         List<Waiter> ended = waiters.stream().filter(isOver).toList();
         waiters.removeIf(isOver);
-        ended.forEach(waiter -> charge(waiter.author(), -waiter.bytes()));
+        ended.forEach(waiter -> charge(waiter.asker.author(), -waiter.asker.bytes()));
         return ended;
     }
 
@@ -288,8 +285,8 @@ final class VoidSearches {
     private void look() {
         isLooking = false;
         long overdueMs = loop.elapsedMs() - WAIT_MS;
-        endWaits(waiter -> waiter.sinceMs() <= overdueMs)
-                .forEach(waiter -> waiter.answers().completeExceptionally(stillSearching()));
+        endWaits(waiter -> waiter.asker.sinceMs() <= overdueMs)
+                .forEach(waiter -> waiter.answers.completeExceptionally(stillSearching()));
         sought.values().stream().filter(Sought::isAbandoned).toList().forEach(this::drop);
         kept.values().removeIf(Sought::isAbandoned);
         lookLater();

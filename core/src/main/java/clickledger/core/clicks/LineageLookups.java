@@ -1,0 +1,55 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.verdicts.Lineage;
+import clickledger.core.clicks.verdicts.LineageRead;
+import clickledger.core.clicks.verdicts.LineageSearch;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.Refusal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A leader's searches for the lineages of ids. All who ask the same share one. On the loop only. */
+final class LineageLookups {
+    private final IdIndex ids;
+    private final ClickMachine machine;
+    private final SharedSearches<LineageSearch.Target, LineageRead> searches;
+
+    LineageLookups(IdIndex ids, Loop loop, ClickMachine machine, HistorySearches steps) {
+        this.ids = ids;
+        this.machine = machine;
+        searches = new SharedSearches<>(
+                steps, loop, machine::stampMs, targets -> new LineageSearch(targets, machine.stampMs()));
+    }
+
+    /** Goes on from what the replica has read before. */
+    CompletableFuture<Map<Lineage.Question, LineageRead>> answer(
+            SharedSearches.Asker asker, Set<Lineage.Question> questions) {
+        return questions.isEmpty()
+                ? CompletableFuture.completedFuture(Map.of())
+                : find(asker, machine.lineages().targets(ids.history(), questions, machine.stampMs()));
+    }
+
+    /** It fails with {@code OVERLOADED} while the search goes on. */
+    CompletableFuture<Map<Lineage.Question, LineageRead>> find(
+            SharedSearches.Asker asker, List<LineageSearch.Target> targets) {
+        List<SharedSearches.Question<LineageSearch.Target>> questions = targets.stream()
+                .map(target ->
+                        new SharedSearches.Question<>(target, target.question().clickId(), target))
+                .toList();
+        return searches.find(asker, questions).thenApply(answers -> {
+            Map<Lineage.Question, LineageRead> reads = new LinkedHashMap<>();
+            for (int i = 0; i < targets.size(); i++) {
+                reads.put(targets.get(i).question(), answers.get(i).found());
+            }
+            return reads;
+        });
+    }
+
+    void stop(Refusal why) {
+        searches.stop(why);
+    }
+}

@@ -1,0 +1,190 @@
+package clickledger.storage.clicks;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.core.model.ItemStatus.ACCEPTED;
+import static clickledger.core.model.ItemStatus.DUPLICATE;
+import static clickledger.core.model.ItemStatus.PENDING;
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.Stored;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.SaveCheckpoint;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a backfill costs a shard where voids wait, or one id has many attempts. It counts reads, and not time. */
+class BackfillWorkTest {
+    private static final int ROWS = 500;
+    private static final String STUCK = "undefined";
+    private static final long OTHER_ADVERTISER = 99;
+
+    private final WatchedHistory history = new WatchedHistory();
+    private final LoneShard shard = new LoneShard(
+            LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 2 * ROWS),
+            ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+            history.factory);
+
+    @Test
+    void aReplicaSearchesNothingAsItAppliesEntries() {
+        storeStuckIdWithAWaitingVoid();
+        shard.store(voidOf("late", "c", null, null));
+        assertThat(shard.store(row(STUCK), click(STUCK), row("c"), row("c")))
+                .containsExactly(DUPLICATE, DUPLICATE, ACCEPTED, DUPLICATE);
+
+        assertReplaySearchesNothing(1);
+    }
+
+    @Test
+    void norWhereTheRollAtACutComesBeforeTheEntry() {
+        shard.store(click("c"));
+        CompletableFuture<Stored> stored = shard.send(LoneShard.request(List.of(row("c"), row("d"))));
+        shard.advanceTo(START_MS + 2 * DAY_MS);
+
+        assertThat(stored)
+                .as("in the entry that moved the clock")
+                .isCompletedWithValueMatching(answer -> answer.stampMs() > START_MS);
+        assertReplaySearchesNothing(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void repeatsOfAnIdAreReadOnceAfterABackfillOfOthers(int formatVersion) {
+        shard.formatVersion = formatVersion;
+        storeStuckIdWithAWaitingVoid();
+        shard.store(row("other"));
+
+        for (int request = 0; request < 8; request++) {
+            assertThat(shard.store(many(_ -> click(STUCK)))).containsOnly(DUPLICATE);
+        }
+
+        assertThat(history.searches).isLessThan(30);
+        assertThat(history.attemptsRead).isLessThanOrEqualTo(3 * ROWS);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theIdsOfABacklogShareOneSearch(int formatVersion) {
+        shard.formatVersion = formatVersion;
+        shard.store(many(id -> click("c" + id)));
+        shard.advanceTo(START_MS + 7 * DAY_MS);
+        assertThat(shard.store(IntStream.range(0, ROWS)
+                        .mapToObj(id -> voidOf("v", "c" + id, null, null))
+                        .toArray(Verdict[]::new)))
+                .containsOnly(PENDING);
+
+        assertThat(shard.store(many(id -> row("c" + id)))).containsOnly(DUPLICATE);
+
+        assertThat(history.searches).isLessThan(10);
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void theReplayOfEntriesWithoutLinksReadsEachAttemptOnce() {
+        shard.formatVersion = 3;
+        storeStuckIdWithAWaitingVoid();
+        for (int request = 0; request < 8; request++) {
+            shard.store(many(place -> place % 2 == 0 ? row(STUCK) : click(STUCK)));
+        }
+        history.attemptsRead = 0;
+
+        shard.rebuild();
+
+        assertThat(history.attemptsRead).isBetween(1L, 9L * ROWS);
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
+    void clicksPassARowThatWaitsForItsSearchAndItsRepeatTakesTheResult() {
+        storeStuckIdWithAWaitingVoid();
+        shard.loop().delaySearches(4000);
+
+        CompletableFuture<Stored> waiting = shard.send(LoneShard.request(List.of(row(STUCK))));
+        for (int second = 0; second < 3; second++) {
+            shard.loop().run(900);
+            assertThat(shard.store(click("live-" + second))).containsExactly(ACCEPTED);
+        }
+
+        assertThatThrownBy(() -> shard.await(waiting)).hasMessageContaining("still searching");
+        assertThat(shard.store(row(STUCK))).containsExactly(DUPLICATE);
+        assertThat(history.attemptsRead).isEqualTo(ROWS);
+    }
+
+    @Test
+    void theRepeatsOfAVoidOnABackfilledIdShareOneSearch() {
+        shard.store(many(_ -> click(STUCK)));
+        shard.call(new SaveCheckpoint());
+        shard.store(row(STUCK));
+        shard.loop().delaySearches(2000);
+        Verdict inexact = voidOf("v", STUCK, START_MS - 5, null);
+
+        assertThatThrownBy(() -> shard.store(inexact)).hasMessageContaining("still searching");
+
+        assertThat(shard.store(inexact)).containsExactly(ACCEPTED);
+        assertThat(history.attemptsRead).isEqualTo(ROWS + 2);
+    }
+
+    @Test
+    void voidsThatNameAnOldClickOfABackfilledIdDoNotCountAsWaiting() {
+        shard.store(click("c"), row("c"));
+        shard.advanceTo(START_MS + 3 * DAY_MS);
+
+        assertThat(shard.store(IntStream.rangeClosed(0, ClickRules.MAX_WAITING_VOIDS)
+                        .mapToObj(number -> voidOf("v" + number, "c", START_MS + 1, null))
+                        .toArray(Verdict[]::new)))
+                .containsOnly(ACCEPTED);
+    }
+
+    private void assertReplaySearchesNothing(int netClicks) {
+        assertThat(shard.netClicks()).isEqualTo(netClicks);
+        ClickShardStatus.Counters counters = shard.status().counters();
+        history.searches = 0;
+        shard.rebuild();
+        assertThat(history.searches).isZero();
+        assertThat(shard.status().counters()).isEqualTo(counters);
+    }
+
+    private void storeStuckIdWithAWaitingVoid() {
+        shard.store(many(_ -> click(STUCK)));
+        assertThat(shard.store(voidOf("v", STUCK, START_MS, OTHER_ADVERTISER))).containsExactly(PENDING);
+        history.attemptsRead = 0;
+        history.searches = 0;
+    }
+
+    private static Attempt[] many(IntFunction<Attempt> attempt) {
+        return IntStream.range(0, ROWS).mapToObj(attempt).toArray(Attempt[]::new);
+    }
+
+    private static Attempt click(String clickId) {
+        return new Attempt(clickId, 17, 1, START_MS, 1000, null);
+    }
+
+    private static Attempt row(String clickId) {
+        return click(clickId).backfilledAs("outage");
+    }
+
+    private static Verdict voidOf(String verdictId, String clickId, Long eventTimeMs, Long advertiserId) {
+        return new Verdict(
+                verdictId,
+                clickId,
+                Verdict.Action.VOID,
+                null,
+                eventTimeMs,
+                "analyst",
+                advertiserId,
+                null,
+                ClickRules.VERSION);
+    }
+}
