@@ -34,7 +34,10 @@ class GrowthTest {
 
     static int run(long seed, UnaryOperator<Schedule> variant) {
         Ambush ambush = new Ambush();
-        Schedule schedule = variant.apply(new Schedule(seed, Setup.draw(seed), ambush::around));
+        Schedule schedule = variant.apply(new Schedule(
+                seed,
+                Setup.draw(seed),
+                real -> ambush.around(EntryLimit.draw(seed).apply(real))));
         World world = schedule.world();
         ambush.schedule = schedule;
         WatchingRule rule = WatchingRule.create(schedule);

@@ -14,6 +14,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -54,6 +55,9 @@ final class HandOverScript {
 
     /** The nodes on which the child can copy no file. */
     final Set<Integer> unableToCopy = new HashSet<>();
+
+    /** The nodes on which the child's copies don't end. */
+    final Set<Integer> slowToCopy = new HashSet<>();
 
     /** Whether the child's nodes hear who its first voters are. */
     boolean tellsFounders = true;
@@ -313,8 +317,21 @@ final class HandOverScript {
                                 ? held()
                                 : send.get());
             }
+            if (method.equals("inherit") && slowToCopy.contains(context.node())) {
+                CompletableFuture<Done> quick = new CompletableFuture<>();
+                completeOnceQuick(context, quick);
+                return quick.thenCompose(_ -> (CompletableFuture<?>) call.get());
+            }
             return method.equals("inherit") && unableToCopy.contains(context.node()) ? held() : call.get();
         });
+    }
+
+    private void completeOnceQuick(ReplicaContext context, CompletableFuture<Done> quick) {
+        if (slowToCopy.contains(context.node())) {
+            context.loop().schedule(100, () -> completeOnceQuick(context, quick));
+        } else {
+            quick.complete(Done.DONE);
+        }
     }
 
     private static CompletableFuture<?> held() {

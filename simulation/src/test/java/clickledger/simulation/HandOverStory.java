@@ -129,7 +129,7 @@ final class HandOverStory {
         script.world.nodes().stream()
                 .filter(node -> !node.equals(leader))
                 .forEach(node -> script.unableToCopy.add(node.id()));
-        fence.open();
+        letDelayedFencePass(script, fence);
         script.pass(3000);
         script.churnParentsFiles();
         // The others would rebuild the files that go with that disk, which can take hours at full size.
@@ -149,11 +149,20 @@ final class HandOverStory {
         HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
         script.world.node(1).kill();
         script.sendVoid(script.send(script.moving()));
-        fence.open();
+        letDelayedFencePass(script, fence);
         script.operator.awaitEnd();
         script.churnParentsFiles();
         script.churnFiles(CHILD, script::moving);
         script.world.node(1).start();
+    }
+
+    /** No new one is sent while a replica of the child can't copy. */
+    private static void letDelayedFencePass(HandOverScript script, HandOverScript.Gate fence) {
+        fence.open();
+        assertThat(script.inspector
+                        .ask(PARENT, (HandOver.Fence) fence.awaitRequest())
+                        .of(CHILD))
+                .isPresent();
     }
 
     static void parentLosesTheSeedsDerivedFiles(HandOverScript script) {
@@ -200,6 +209,8 @@ final class HandOverStory {
         HandOverScript.Gate release = script.hold(PARENT, HandOver.Release.class);
         fence.open();
         release.awaitRequest();
+        // Otherwise the void waits a second for the fence's stamp, while ticks fill the tiny outboxes.
+        script.schedule.time().advanceTo(script.schedule.time().nowMs() + 1);
         script.sendVoid(click);
         script.pass(5000);
     }

@@ -29,6 +29,9 @@ public final class FileUpkeep {
         /** As {@link Replica#overdueFiles}. */
         List<String> overdueFiles();
 
+        /** Whether a start could replay it from its first entry. */
+        boolean isLogWhole();
+
         void repairedFile(String name);
 
         void repairedCheckpoint();
@@ -67,7 +70,7 @@ public final class FileUpkeep {
             Scrubber scrubber = new Scrubber(run, services.scrubPace(), repairs, record, owner);
             repairs.start(copier.pace(), scrubber.pace);
             scrubber.start();
-            inheritance.start();
+            inheritance.start(owner::isLogWhole);
             new Eviction(run).start();
             new MissingFileScan(run, repairs).start();
             run.repeat(() -> run.forEach(files.suspects(), name -> run.orWarn(name, checkSuspect(name)))

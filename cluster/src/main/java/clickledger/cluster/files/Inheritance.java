@@ -4,6 +4,7 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.clicks.SeedFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,11 @@ public final class Inheritance {
     private final boolean readsThrough;
 
     private String sweptBefore = "";
+    private boolean hasDeletedSeeds;
     private boolean hasParent;
+
+    /** Only for the little that a warm replica lacks after the fence. */
+    private boolean mayUseReserve;
 
     Inheritance(RunScope run, Disk.Store store, FileCopier own) {
         this.store = store;
@@ -55,15 +61,26 @@ public final class Inheritance {
     }
 
     /** It goes on until the run ends. */
-    void start() {
+    void start(BooleanSupplier isLogWhole) {
         if (folder.shard().kind() == ShardId.Kind.CLICK) {
-            run.repeat(() -> run.loop.after(SWEEP_MS).thenCompose(_ -> run.orWarn("inherited files", sweep())));
+            run.repeat(() -> run.loop
+                    .after(SWEEP_MS)
+                    .thenCompose(_ -> run.orWarn(
+                            "inherited files",
+                            sweep().thenCompose(_ -> isLogWhole.getAsBoolean() ? Steps.done() : deleteSeeds()))));
         }
     }
 
     /** As {@link ReplicaContext#inherit}. It goes on past a file that nobody gives, since the next checkpoint needs most of the rest. */
     public CompletableFuture<List<FileRef>> take(ShardId parent, List<FileRef> listed, boolean urgent) {
-        return run.inFolder(() -> setParent(parent, urgent)
+        return run.inFolder(() -> run.loop
+                .blocking(() -> urgent && new ParentMark(folder).wasSetBeforeFence(parent))
+                .thenCompose(isWarm -> {
+                    mayUseReserve = isWarm;
+                    // Links take no room, but the shard's own files will.
+                    return urgent ? Steps.done() : requireRoom(0);
+                })
+                .thenCompose(_ -> setParent(parent, urgent))
                 .thenCompose(_ -> run.loop.blocking(() -> kinHere(parent)))
                 .thenCompose(kin -> walk(kin, listed, urgent)));
     }
@@ -118,6 +135,21 @@ public final class Inheritance {
     /** Whether another replica of the child has a checkpoint at this index or a later one. */
     public CompletableFuture<Boolean> isOvertaken(long index) {
         return own.newestCheckpoint(index, _ -> true).thenApply(Optional::isPresent);
+    }
+
+    /** Only a replay of the opening reads a seed. */
+    private CompletableFuture<Done> deleteSeeds() {
+        if (hasDeletedSeeds || folder.checkpoint() == null) {
+            return Steps.done();
+        }
+        return run.blocking(() -> {
+                    store.listWorkingFiles(SeedFile.PREFIX).forEach(store::delete);
+                    return Done.DONE;
+                })
+                .thenApply(done -> {
+                    hasDeletedSeeds = true;
+                    return done;
+                });
     }
 
     private CompletableFuture<Done> sweep() {
@@ -199,19 +231,26 @@ public final class Inheritance {
                         : link(kin.subList(1, kin.size()), file, pace));
     }
 
+    private CompletableFuture<Done> requireRoom(long bytes) {
+        return mayUseReserve
+                ? Steps.done()
+                : run.loop
+                        .blocking(() -> own.services().space().canSpare(bytes))
+                        .thenApply(fits -> {
+                            if (!fits) {
+                                throw new Refusal(
+                                        Refusal.Code.OVERLOADED,
+                                        "node " + own.services().self() + " has no room above disk.reserve for "
+                                                + folder.shard());
+                            }
+                            return Done.DONE;
+                        });
+    }
+
     private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {
-        int self = own.services().self();
-        return run.loop
-                .blocking(() -> urgent || own.services().space().canSpare(file.sizeBytes()))
-                .thenCompose(fits -> {
-                    if (!fits) {
-                        throw new Refusal(
-                                Refusal.Code.OVERLOADED,
-                                "node " + self + " has no room above disk.reserve for " + folder.shard());
-                    }
-                    return parents.borrowFromAny(
-                            file, firstSource(parents.folder().shard(), file, urgent));
-                })
+        return requireRoom(file.sizeBytes())
+                .thenCompose(_ ->
+                        parents.borrowFromAny(file, firstSource(parents.folder().shard(), file, urgent)))
                 .thenCompose(search ->
                         search.copied() ? CompletableFuture.completedFuture(search) : own.borrowFromAny(file, 0))
                 .thenApply(FileCopier.Search::copied);

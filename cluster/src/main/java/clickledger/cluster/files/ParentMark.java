@@ -38,6 +38,10 @@ record ParentMark(ShardFolder folder) {
         return !others.isEmpty();
     }
 
+    boolean wasSetBeforeFence(ShardId parent) {
+        return folder.disk().exists(path() + "/" + parent);
+    }
+
     String path() {
         return folder.shard() + "/parent";
     }

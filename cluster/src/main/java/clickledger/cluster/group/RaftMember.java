@@ -5,6 +5,7 @@ import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.Effects;
@@ -34,7 +35,7 @@ import java.util.stream.LongStream;
  * the node's loop, except where a method says otherwise.
  */
 public final class RaftMember {
-    public static final int MAX_ENTRY_BYTES = 16 << 20;
+    public static final int MAX_ENTRY_BYTES = ReplicaContext.MAX_ENTRY_BYTES;
 
     private static final long MAX_UNSYNCED_BYTES = 128 << 20;
 

@@ -236,6 +236,7 @@ final class MemberWatch {
         }
         boolean ready = instance != null
                 && instance.isOpen()
+                && !instance.isSlowToOpen()
                 && (instance.hasCaughtUp() || !instance.awaitsFiles())
                 && (instance.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
         return ready || keeper.duty.isSwitching() ? null : "it is still catching up";

@@ -175,6 +175,16 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         return replica != null && !loop.isStopped();
     }
 
+    boolean isSlowToOpen() {
+        Replica open = replica;
+        return open != null && open.isSlowToOpen();
+    }
+
+    @Override
+    public boolean isLogWhole() {
+        return member.log().baseIndex() < 0;
+    }
+
     boolean awaitsFiles() {
         Replica open = replica;
         return open != null && open.awaitsFiles();
@@ -234,8 +244,8 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     ReplicaReport report() {
         RaftMember.Status status = member.status();
         boolean leading = !loop.isStopped() && status.leadsIn(applier.leadingTerm());
-        return new ReplicaReport(
-                shard, isServing(), leading, status.term(), applier.appliedIndex(), status.voterNodes());
+        boolean serving = isServing() && (leading || !isSlowToOpen());
+        return new ReplicaReport(shard, serving, leading, status.term(), applier.appliedIndex(), status.voterNodes());
     }
 
     @Override

@@ -42,7 +42,7 @@ final class Grower {
         term = new TermScope(context.loop());
         term.end();
         nursery = new Nursery(control, term, rosters);
-        driver = new HandOverDriver(context, term);
+        driver = new HandOverDriver(context, term, rosters);
     }
 
     void lead(boolean leading) {
@@ -51,7 +51,7 @@ final class Grower {
         problem = null;
         if (leading) {
             term = new TermScope(context.loop());
-            driver = new HandOverDriver(context, term);
+            driver = new HandOverDriver(context, term, rosters);
             nursery = new Nursery(control, term, rosters);
             wake();
         }

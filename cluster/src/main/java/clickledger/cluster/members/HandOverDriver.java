@@ -5,6 +5,7 @@ import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.Seed;
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Birth;
 import clickledger.core.model.ShardMap;
@@ -16,15 +17,18 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
 import clickledger.core.replica.TermScope;
 import clickledger.core.sealing.GetNextSeal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +49,12 @@ final class HandOverDriver {
     private static final double SHRINKING = 0.7;
     private static final int MAX_ROUNDS = 6;
 
+    /** A checkpoint goes in one message of at most 128 MiB, and the seed doubles the parent's. */
+    private static final int MAX_CHECKPOINT_BYTES = 48 << 20;
+
     private final ReplicaContext context;
     private final TermScope term;
+    private final Supplier<Roster> rosters;
 
     /** Of warming, since the last fence. A failure doesn't reset it, or frequent ones would put the fence off for ever. */
     private int rounds;
@@ -54,7 +62,8 @@ final class HandOverDriver {
     /** For each parent, the index of a checkpoint that is known to lack the next seed. */
     private final Map<ShardId, Long> beforeFence = new HashMap<>();
 
-    HandOverDriver(ReplicaContext context, TermScope term) {
+    HandOverDriver(ReplicaContext context, TermScope term, Supplier<Roster> rosters) {
+        this.rosters = rosters;
         this.context = context;
         this.term = term;
     }
@@ -118,17 +127,47 @@ final class HandOverDriver {
         long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
         return anyCheckpoint(plan.parent())
                 .thenCompose(stored -> stored.isPresent()
-                        ? warm.apply(stored.get()).exceptionally(failure -> {
+                        ? warm.apply(smallEnough(plan.parent(), stored.get())).exceptionally(failure -> {
                             throw new Refusal(
                                     Refusal.Code.UNAVAILABLE,
                                     plan.child() + " is copying the files of " + plan.parent() + " ("
                                             + Refusal.of(failure).getMessage() + ")");
                         })
                         : ask(plan.child(), new HandOver.ReadBirths()).thenApply(_ -> Done.DONE))
+                .thenRun(() -> requireSpareNodes(plan.child()))
                 .thenCompose(_ -> warmUntilShort(plan, warm, Long.MAX_VALUE))
+                .thenRun(() -> requireSpareNodes(plan.child()))
                 .thenCompose(_ -> ask(
                         plan.parent(),
                         new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs, tooOld)));
+    }
+
+    static Checkpoint smallEnough(ShardId parent, Checkpoint stored) {
+        int sizeBytes = Wire.pack(stored).length;
+        if (sizeBytes > MAX_CHECKPOINT_BYTES) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "the checkpoint of " + parent + " has " + (sizeBytes >> 20) + " MiB, and a hand-over takes at most "
+                            + (MAX_CHECKPOINT_BYTES >> 20) + "; it shrinks with a longer backup.interval");
+        }
+        return stored;
+    }
+
+    /** The fence is never undone, so the opening must not need any one node, nor a replica that has yet to come. */
+    private void requireSpareNodes(ShardId child) {
+        Shards shards = context.shards();
+        List<Integer> target = rosters.get().nodesOf(child);
+        if (!Set.copyOf(shards.votingNodes(child)).equals(Set.copyOf(target))) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, child + " is moving to nodes " + target);
+        }
+        List<Integer> voters = shards.votingNodes(ShardId.CONTROL);
+        long serving = voters.stream()
+                .filter(shards.servingNodes(ShardId.CONTROL)::contains)
+                .count();
+        if (serving < voters.size() && serving - 1 <= voters.size() / 2) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE, ShardId.CONTROL + " has no replica to spare among nodes " + voters);
+        }
     }
 
     private CompletableFuture<Done> warmUntilShort(

@@ -43,7 +43,7 @@ final class Nursery {
         this.term = term;
         this.rosters = rosters;
         context = control.replica();
-        driver = new HandOverDriver(context, term);
+        driver = new HandOverDriver(context, term, rosters);
         warmAtMs = context.loop().elapsedMs();
     }
 

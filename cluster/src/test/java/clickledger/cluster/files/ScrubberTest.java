@@ -354,6 +354,11 @@ class ScrubberTest {
         }
 
         @Override
+        public boolean isLogWhole() {
+            return true;
+        }
+
+        @Override
         public void repairedFile(String name) {}
 
         @Override

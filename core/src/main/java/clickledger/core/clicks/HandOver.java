@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Done;
@@ -49,7 +50,7 @@ public final class HandOver {
         }
     }
 
-    /** Has a majority of the child copy a checkpoint of the parent, so that little is left after the fence. Nothing rests on it. */
+    /** Has every voter of the child copy a checkpoint of the parent, so that any majority of them can open it soon after the fence. */
     @Format(value = "click.warm", since = 3)
     public record Warm(ShardId parent, Seed seed) implements Request<Done> {
         @Override
@@ -58,7 +59,7 @@ public final class HandOver {
         }
     }
 
-    /** The child logs it once a majority of its voters have the seed's files. */
+    /** The child logs it once a majority of its voters have the seed and its files. See {@link SeedFile} for what the entry holds. */
     @Format(value = "click.log.open", since = 3)
     public record Open(ShardId parent, Seed seed) implements Request<Done> {
         @Override
@@ -71,9 +72,22 @@ public final class HandOver {
     @Format(value = "click.disinherit", since = 3)
     public record Disinherit() implements Request<Done> {}
 
-    /** The files are on the asked replica's disk when it answers. It is {@code urgent} if clicks wait for it. */
+    /**
+     * The seed's files are on the asked replica's disk when it answers.
+     *
+     * @param urgent whether clicks wait for it
+     * @param storesSeed whether the {@link SeedFile} must be there too. An older release can't read the request then, and refuses it
+     */
     @Format(value = "click.inherit", since = 3)
-    public record Inherit(ShardId parent, Seed seed, boolean urgent) implements Request<Done> {
+    public record Inherit(
+            ShardId parent,
+            Seed seed,
+            boolean urgent,
+            @Since(4) boolean storesSeed) implements Request<Done> {
+        public Inherit(ShardId parent, Seed seed, boolean urgent) {
+            this(parent, seed, urgent, false);
+        }
+
         @Override
         public Lane lane() {
             return Lane.BULK;

@@ -3,18 +3,22 @@ package clickledger.core.clicks;
 import clickledger.core.clicks.archive.Majority;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class UnbornShard implements Replica {
     private static final long COPY_TIMEOUT_MS = 4000;
     private static final long PAUSE_MS = 500;
+    private static final long SLOW_OPENING_MS = 2000;
     private static final long WRITE_PATIENCE_MS = 500;
     private static final int MAX_WAITING_WRITES = 256;
 
@@ -39,6 +44,7 @@ final class UnbornShard implements Replica {
     private HandOver.@Nullable Inherit copied;
     private volatile List<Birth> births = List.of();
     private volatile @Nullable Replica born;
+    private volatile boolean isSlowToOpen;
     private boolean leading;
     private boolean hasRehearsed;
 
@@ -56,6 +62,7 @@ final class UnbornShard implements Replica {
         HandOver.Open open = Wire.decode(entry, HandOver.Open.class);
         births = SavedShard.decode(open.seed().state()).births();
         context.loop().whenDone(copy, (_, _) -> obtain(index, open, 1));
+        context.loop().schedule(SLOW_OPENING_MS, () -> isSlowToOpen = true);
         return Done.DONE;
     }
 
@@ -67,6 +74,11 @@ final class UnbornShard implements Replica {
     @Override
     public boolean awaitsFiles() {
         return born == null ? hasOpened() : born.awaitsFiles();
+    }
+
+    @Override
+    public boolean isSlowToOpen() {
+        return born == null && isSlowToOpen;
     }
 
     @Override
@@ -90,10 +102,8 @@ final class UnbornShard implements Replica {
         return switch (request) {
             case HandOver.ReadBirths _ -> CompletableFuture.completedFuture(new HandOver.Births(births));
             case HandOver.Open _ when hasOpened() -> CompletableFuture.completedFuture(Done.DONE);
-            case HandOver.Open open ->
-                spread(new HandOver.Inherit(open.parent(), open.seed(), true)).thenCompose(_ -> context.log(open));
-            case HandOver.Warm warm
-            when !hasOpened() -> spread(new HandOver.Inherit(warm.parent(), warm.seed(), false));
+            case HandOver.Open open -> open(open);
+            case HandOver.Warm warm when !hasOpened() -> warm(new HandOver.Inherit(warm.parent(), warm.seed(), false));
             case HandOver.Inherit inherit when !hasOpened() -> copy(inherit);
             case StoreAttempts write when leading && waiting.size() < MAX_WAITING_WRITES -> onceBorn(write);
             case HandOver.Disinherit _ when !hasOpened() && copy.isDone() -> disinherit();
@@ -129,11 +139,38 @@ final class UnbornShard implements Replica {
         return !births.isEmpty();
     }
 
+    private CompletableFuture<Done> warm(HandOver.Inherit inherit) {
+        List<Integer> voters = context.voters();
+        return Futures.each(voters, node -> warm(node, inherit)).thenApply(_ -> {
+            if (!context.voters().equals(voters)) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "the replicas of " + context.shard() + " are moving");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private CompletableFuture<Done> warm(int node, HandOver.Inherit inherit) {
+        return ask(node, inherit).exceptionally(failure -> {
+            // The caller's router would repeat a request that is UNAVAILABLE, and lose the reason.
+            throw new Refusal(
+                    Refusal.Code.OVERLOADED,
+                    "node " + node + " is not ready: " + Refusal.of(failure).getMessage());
+        });
+    }
+
     /** The leader waits for its own copy too, since it is the one that will serve. */
-    private CompletableFuture<Done> spread(HandOver.Inherit inherit) {
-        return Majority.of(
-                        context, node -> context.shards().callReplica(node, context.shard(), inherit, COPY_TIMEOUT_MS))
-                .thenCombine(copy(inherit), (_, done) -> done);
+    private CompletableFuture<Object> open(HandOver.Open open) {
+        boolean byFile = context.allows(FormatGate.SEED_FILE) || Wire.encode(open).length > context.maxEntryBytes();
+        HandOver.Inherit inherit = new HandOver.Inherit(open.parent(), open.seed(), true, byFile);
+        return Majority.of(context, node -> ask(node, inherit))
+                .thenCombine(
+                        copy(inherit),
+                        (_, _) -> byFile ? SeedFile.standInFor(context.spec(), open.seed()) : open.seed())
+                .thenCompose(logged -> context.log(new HandOver.Open(open.parent(), logged)));
+    }
+
+    private CompletableFuture<Done> ask(int node, HandOver.Inherit inherit) {
+        return context.shards().callReplica(node, context.shard(), inherit, COPY_TIMEOUT_MS);
     }
 
     /** A copy that outlasts its request goes on, and a repeat joins it. */
@@ -148,18 +185,46 @@ final class UnbornShard implements Replica {
                                     "no replica of " + inherit.parent() + " gives "
                                             + lost.getFirst().name());
                         }
-                        return context.loop().search(() -> warmIds(inherit.seed()));
+                        return context.loop()
+                                .search(() -> warmIds(inherit.seed()))
+                                .thenCombine(storeSeed(inherit), (done, _) -> done);
                     })
                     .thenCompose(done ->
                             inherit.urgent() || hasRehearsed ? CompletableFuture.completedFuture(done) : rehearse());
+            if (inherit.urgent()) {
+                watchPace(copy);
+            }
         }
-        return copied != null
-                        && copied.urgent() == inherit.urgent()
-                        && copied.seed().files().equals(inherit.seed().files())
+        return isCopying(inherit)
                 ? copy
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.OVERLOADED,
                         "node " + context.node() + " is copying the files of " + inherit.parent()));
+    }
+
+    private boolean isCopying(HandOver.Inherit asked) {
+        return copied != null
+                && copied.urgent() == asked.urgent()
+                && copied.seed().files().equals(asked.seed().files())
+                && (!asked.storesSeed()
+                        || (copied.storesSeed()
+                                && Arrays.equals(
+                                        copied.seed().state(), asked.seed().state())));
+    }
+
+    private CompletableFuture<?> storeSeed(HandOver.Inherit inherit) {
+        return inherit.storesSeed()
+                ? context.loop().blocking(() -> SeedFile.write(context.files(), inherit.seed()))
+                : CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    private void watchPace(CompletableFuture<Done> urgent) {
+        context.loop().schedule(SLOW_OPENING_MS, () -> {
+            if (!urgent.isDone()) {
+                isSlowToOpen = true;
+                context.loop().whenDone(urgent, (_, _) -> isSlowToOpen = hasOpened());
+            }
+        });
     }
 
     private CompletableFuture<Done> disinherit() {
@@ -182,9 +247,15 @@ final class UnbornShard implements Replica {
     /** A replica that lags may find that nobody has the seed's files any more. Another then has a later checkpoint, unless all have lost a file. */
     private void obtain(long index, HandOver.Open open, int tries) {
         Loop loop = context.loop();
-        loop.whenDone(context.inherit(open.parent(), open.seed().files(), true), (lost, failure) -> {
+        Optional<SeedFile> stored = SeedFile.behind(open.seed());
+        List<FileRef> needed =
+                stored.map(seed -> List.of(seed.file())).orElse(open.seed().files());
+        loop.whenDone(context.inherit(open.parent(), needed, true), (lost, failure) -> {
             if (failure == null && lost.isEmpty()) {
-                begin(new Checkpoint(index, open.seed().state(), open.seed().files()));
+                stored.ifPresentOrElse(
+                        file -> loop.orStop(loop.blocking(() -> file.read(context.files()))
+                                .thenAccept(seed -> obtain(index, new HandOver.Open(open.parent(), seed), 1))),
+                        () -> begin(new Checkpoint(index, open.seed().state(), needed)));
             } else {
                 Runnable next = failure == null
                                 && tries >= TRIES_BEFORE_REBUILDING

@@ -24,6 +24,9 @@ public enum FormatGate {
     FOUNDING_BY_COMMAND(3),
     /** A click shard may hand part of its keys over to a new one. */
     HAND_OVER(3),
+
+    /** A new click shard's seed goes by file. Until then only one that no log entry could hold does. */
+    SEED_FILE(4),
     /** One change adds several nodes. */
     SEVERAL_NEW_NODES(3),
     /** Nodes tell how their disks are used. Until then a plan takes each to have room. */

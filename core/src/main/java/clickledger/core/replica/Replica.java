@@ -75,6 +75,14 @@ public interface Replica {
         return List.of();
     }
 
+    /**
+     * Whether it has had to get its first state for seconds, and is still at it. It is then not said to serve, and is unfit to lead,
+     * though it caught up while its log was empty. For any thread.
+     */
+    default boolean isSlowToOpen() {
+        return false;
+    }
+
     /** If not, it is never told that it leads, even if its member has won an election. */
     default boolean canLead() {
         return true;

@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 
 /** All that a replica may know of the world. Its futures, and those of {@link #shards}, complete on the loop. */
 public interface ReplicaContext extends Mends {
+    int MAX_ENTRY_BYTES = 16 << 20;
+
     ShardId shard();
 
     int node();
@@ -38,8 +40,12 @@ public interface ReplicaContext extends Mends {
 
     Shards shards();
 
+    default int maxEntryBytes() {
+        return MAX_ENTRY_BYTES;
+    }
+
     /**
-     * Appends an entry of at most 16 MiB, in the order of the calls, and gives the result of {@link Replica#apply}.
+     * Appends an entry of at most {@link #maxEntryBytes}, in the order of the calls, and gives the result of {@link Replica#apply}.
      * Fails with {@code NOT_LEADER} if it was certainly not stored, and otherwise with {@code UNKNOWN}.
      */
     CompletableFuture<Object> propose(byte[] entry);
@@ -103,7 +109,8 @@ public interface ReplicaContext extends Mends {
      * Copies those of a checkpoint's files into {@link #files} that are not there yet, from any replica of the parent or of this shard.
      * It answers with those that none of them gave.
      *
-     * @param urgent whether the parent has fenced. It may then use the disk's reserve, and keeps the files whatever it is asked later
+     * @param urgent whether the parent has fenced. It then keeps the files whatever it is asked later. If it began to copy before, it
+     *     may also use the disk's reserve
      */
     default CompletableFuture<List<FileRef>> inherit(ShardId parent, List<FileRef> files, boolean urgent) {
         throw new UnsupportedOperationException();

@@ -136,6 +136,11 @@ class Observer implements Replica {
     }
 
     @Override
+    public boolean isSlowToOpen() {
+        return replica.isSlowToOpen();
+    }
+
+    @Override
     public List<String> overdueFiles() {
         return replica.overdueFiles();
     }

@@ -9,6 +9,7 @@ import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers an operator's questions from a survey. Each problem is a sentence that names the shard or node. */
 final class Diagnosis {
@@ -75,7 +77,13 @@ final class Diagnosis {
 
     private List<String> accepting() {
         List<String> problems = new ArrayList<>();
-        for (ShardId shard : progress.shardMap().clickShards()) {
+        for (Birth birth : details.fenced()) {
+            if (!details.clicks().containsKey(birth.child())) {
+                problems.add(birth.parent() + " has given click ids to " + birth.child()
+                        + ", which doesn't serve them yet; run: clickledger nodes");
+            }
+        }
+        for (ShardId shard : withFenced(progress.shardMap().clickShards())) {
             ClickShardStatus status = details.clicks().get(shard);
             if (status == null || !status.leading()) {
                 problems.add(leaderless(shard));
@@ -108,7 +116,7 @@ final class Diagnosis {
         List<String> problems = new ArrayList<>();
         progress.nodes().forEach(node -> addNodeProblems(node, problems));
         // Shards that lack the same replicas are named together, or one dead node would fill a screen.
-        progress.shardMap().allShards().stream()
+        withFenced(progress.shardMap().allShards()).stream()
                 .collect(Collectors.groupingBy(this::shortfall, TreeMap::new, Collectors.toList()))
                 .forEach((shortfall, shards) -> {
                     if (!shortfall.isEmpty()) {
@@ -116,6 +124,11 @@ final class Diagnosis {
                     }
                 });
         return problems;
+    }
+
+    private List<ShardId> withFenced(List<ShardId> ofMap) {
+        return Stream.concat(ofMap.stream(), details.fenced().stream().map(Birth::child))
+                .toList();
     }
 
     private void addNodeProblems(Peers.NodeView view, List<String> problems) {

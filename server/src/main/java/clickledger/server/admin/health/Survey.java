@@ -10,9 +10,11 @@ import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.offload.OffloadService;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Request;
@@ -56,9 +58,11 @@ public record Survey(Progress progress, Details details) {
      * What each click shard and node says of itself.
      *
      * @param roster null if the control shard didn't answer
+     * @param fenced the births that a click shard has logged, and the map has yet to gain
      */
     public record Details(
             @Nullable Roster roster,
+            List<Birth> fenced,
             Map<ShardId, ClickShardStatus> clicks,
             Map<Integer, HostReport> hosts,
             Map<Integer, GatewayReport> gateways,
@@ -107,7 +111,14 @@ public record Survey(Progress progress, Details details) {
         List<Integer> ids =
                 node.nodes().get().stream().map(view -> view.member().id()).toList();
         var roster = ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()));
-        var clicks = fromEach(node.shardMap().clickShards(), shard -> ask(node, shard, new ReadClickStatus()));
+        ShardMap map = node.shardMap();
+        var fenced = birthsBeyond(node, map);
+        var clicks = fenced.thenCompose(births ->
+                        statusOf(node, births.stream().map(Birth::child).toList()))
+                .thenCombine(statusOf(node, map.clickShards()), (children, all) -> {
+                    all.putAll(children);
+                    return all;
+                });
         var hosts = fromNodes(node, ids, new HostReport.Read());
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
@@ -124,6 +135,7 @@ public record Survey(Progress progress, Details details) {
                         offloads, backups, doubts, setAside, roster, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
                         roster.join().orElse(null),
+                        fenced.join(),
                         clicks.join(),
                         hosts.join(),
                         gateways.join(),
@@ -133,6 +145,19 @@ public record Survey(Progress progress, Details details) {
                         doubts.join(),
                         backups.join(),
                         offloads.join()));
+    }
+
+    private static CompletableFuture<List<Birth>> birthsBeyond(NodeServices node, ShardMap map) {
+        List<ShardId> parents = node.allows(FormatGate.HAND_OVER) ? map.clickShards() : List.of();
+        return fromEach(parents, shard -> ask(node, shard, new HandOver.ReadBirths()))
+                .thenApply(known -> known.values().stream()
+                        .flatMap(ofShard -> ofShard.births().stream())
+                        .filter(birth -> !map.has(birth.child()))
+                        .toList());
+    }
+
+    private static CompletableFuture<Map<ShardId, ClickShardStatus>> statusOf(NodeServices node, List<ShardId> shards) {
+        return fromEach(shards, shard -> ask(node, shard, new ReadClickStatus()));
     }
 
     static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {

@@ -14,8 +14,10 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.SourcePosition;
+import clickledger.core.model.Birth;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.server.http.FakeCluster;
@@ -46,6 +48,7 @@ class HealthTest {
     private PeriodStatus nextSeal =
             new PeriodStatus(SPEC.firstPeriod(), PeriodStatus.State.OPEN, List.of("its cut"), null);
     private final Map<Integer, SetAside.Report> setAside = new HashMap<>();
+    private final List<Birth> fenced = new ArrayList<>();
     private Integer replicas = 3;
 
     @BeforeEach
@@ -80,6 +83,7 @@ class HealthTest {
                         progress,
                         new Survey.Details(
                                 replicas == null ? null : Roster.forNewNode(replicas, List.of()),
+                                fenced,
                                 clicks,
                                 hosts,
                                 gateways,
@@ -162,6 +166,22 @@ class HealthTest {
                         "accepting: click-1 has stored nothing for 9 s",
                         "accepting: click-2 doesn't answer; node 1 leads it",
                         "accepting: node 2 refuses writes, because the click shards don't keep up");
+    }
+
+    @Test
+    void idsThatAreFencedCountBeforeTheMapHasTheirShard() {
+        ShardId parent = ShardId.click(0);
+        fenced.add(new Birth(
+                parent, ShardId.click(3), SPEC.initialMap().rangeOf(parent), Partitions.firstKey(1), NOW_MS, 0, 1));
+
+        assertThat(problems())
+                .containsExactly(
+                        "accepting: click-0 has given click ids to click-3, which doesn't serve them yet; run: clickledger nodes",
+                        "accepting: click-3 has no leader",
+                        "replicated: no replica serves: click-3");
+
+        clicks.put(ShardId.click(3), click(NOW_MS, null));
+        assertThat(problems()).noneMatch(problem -> problem.startsWith("accepting"));
     }
 
     @Test

@@ -1,0 +1,75 @@
+package clickledger.core.clicks;
+
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.Format;
+import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * A {@link Seed} in a child's folder. A seed grows with its parent, so the log holds only a <i>stand-in</i>, with the births and this
+ * file's size and checksum.
+ */
+public record SeedFile(FileRef file) {
+    public static final String PREFIX = "seed-";
+
+    /**
+     * No file has this name. Release 0.4.0 takes a stand-in for the seed itself, so it must never find that seed's files. It then copies
+     * another replica's checkpoint.
+     */
+    private static final String STAND_IN = "seed";
+
+    /** Replicas of the parent may make different seeds, and each leader of the child may spread another. */
+    private SeedFile(long sizeBytes, int crc32c) {
+        this(new FileRef(PREFIX + sizeBytes + "-" + HexFormat.of().toHexDigits(crc32c), sizeBytes, crc32c));
+    }
+
+    /** Nothing if the entry holds the seed itself. */
+    static Optional<SeedFile> behind(Seed logged) {
+        return logged.files().stream()
+                .filter(file -> file.name().equals(STAND_IN))
+                .findAny()
+                .map(file -> new SeedFile(file.sizeBytes(), file.crc32c()));
+    }
+
+    static Seed standInFor(ClusterSpec spec, Seed seed) {
+        FileRef file = of(Wire.encode(new Content(seed))).file();
+        SavedShard empty = SavedShard.initial(spec);
+        Ownership.State ownership = SavedShard.decode(seed.state()).ownership();
+        return new Seed(
+                Wire.encode(new SavedShard(
+                        empty.machine(), null, null, empty.outbox(), empty.archive(), null, ownership, null)),
+                List.of(new FileRef(STAND_IN, file.sizeBytes(), file.crc32c())));
+    }
+
+    static FileRef write(FileStore files, Seed seed) {
+        byte[] bytes = Wire.encode(new Content(seed));
+        try (FileStore.Sink sink = files.create(of(bytes).file().name())) {
+            sink.write(bytes);
+            return sink.finish();
+        }
+    }
+
+    Seed read(FileStore files) {
+        byte[] bytes = new byte[Math.toIntExact(file.sizeBytes())];
+        files.read(file.name(), 0, bytes, 0, bytes.length);
+        if (!of(bytes).equals(this)) {
+            throw new DamagedFileException(file.name(), "its checksum is wrong");
+        }
+        return Wire.decode(bytes, Content.class).seed();
+    }
+
+    private static SeedFile of(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return new SeedFile(bytes.length, (int) crc.getValue());
+    }
+
+    @Format(value = "click.seed-file", since = 4)
+    record Content(Seed seed) {}
+}

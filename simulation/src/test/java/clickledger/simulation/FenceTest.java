@@ -1,0 +1,176 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.HandOverScript.CHILD;
+import static clickledger.simulation.HandOverScript.PARENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.members.Growth;
+import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.SeedFile;
+import clickledger.core.io.FormatGate;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fence is never undone, so it comes only once the child is sure to open. */
+class FenceTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSeedThatNoLogEntryHoldsOpensTheChild(boolean upgradeIsFinished) {
+        HandOverScript script =
+                new HandOverScript(real -> EntryLimit.SMALLEST.apply(upgradeIsFinished ? real : amidUpgrade(real)));
+        script.sendVoid(script.send(script.moving()));
+        script.churnParentsFiles();
+
+        Object open = script.growUpTo(CHILD, HandOver.Open.class).awaitRequest();
+
+        assertThat(Wire.encode(open)).hasSizeGreaterThan(EntryLimit.SMALLEST.maxBytes());
+        script.end();
+    }
+
+    @Test
+    void untilTheUpgradeIsFinishedASmallSeedGoesByTheLog() {
+        HandOverScript script = new HandOverScript(FenceTest::amidUpgrade);
+        script.send(script.moving());
+
+        script.grow();
+
+        assertThat(script.world.nodes()).allMatch(node -> seedsOn(node).isEmpty());
+        script.end();
+    }
+
+    @Test
+    void aReplicaCopiesASeedFileThatItHasLostOrFindsDamaged() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        script.stopCopyingAtTheOpening();
+        script.grow();
+        script.churnParentsFiles();
+
+        Node first = script.world.node(1);
+        Node second = script.world.node(2);
+        first.dataDisk().delete(seedsOn(first).getFirst());
+        second.expectDamage();
+        second.dataDisk().flipBit(seedsOn(second).getFirst());
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+        script.unableToCopy.clear();
+
+        script.end();
+    }
+
+    @Test
+    void theFenceWaitsForTheLastCopySoThatAnyNodeMayDieAtIt() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
+        int slow = aFollowerOfTheChild(script).id();
+        script.slowToCopy.add(slow);
+        Node leader = script.world.group(CHILD).leaders().getFirst().node();
+        warm.open();
+
+        assertNoFence(script, "node " + slow + " is not ready");
+
+        script.slowToCopy.clear();
+        HandOverScript.Gate open = script.growUpTo(CHILD, HandOver.Open.class);
+        leader.kill();
+        open.open();
+        script.send(script.moving());
+        leader.start();
+        script.end();
+    }
+
+    @Test
+    void theFenceWaitsForANodeWithoutRoomWhichCopiesNothing() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        Node full = script.world.node(2);
+        full.setDiskLow(true);
+        script.operator.want(1);
+
+        assertNoFence(script, "node 2 has no room above disk.reserve");
+
+        assertThat(full.dataDisk().paths(CHILD + "/files/.*")).isEmpty();
+        full.setDiskLow(false);
+        script.end();
+    }
+
+    @Test
+    void theFenceWaitsUntilTheControlShardCanLoseANode() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
+        int leader =
+                script.world.group(ShardId.CONTROL).leaders().getFirst().node().id();
+        Member follower = script.world.group(ShardId.CONTROL).on(leader % 3 + 1);
+        follower.node().stickLoop(ShardId.CONTROL, 120_000);
+        script.skip(1000);
+        script.await("it is out of service", () -> !follower.serving());
+        warm.open();
+
+        assertNoFence(script, "control-0 has no replica to spare");
+
+        script.pass(120_000);
+        script.end();
+    }
+
+    @Test
+    void aReplicaThatCannotOpenIsNotSaidToServe() {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        HandOverScript.Gate open = script.growUpTo(CHILD, HandOver.Open.class);
+        Node late = aFollowerOfTheChild(script);
+        script.slowToCopy.add(late.id());
+        open.open();
+        script.operator.awaitEnd();
+        script.pass(5000);
+
+        assertThat(script.world.group(CHILD).on(late.id()).serving()).isFalse();
+
+        script.slowToCopy.clear();
+        script.await("it serves", script.world.group(CHILD).on(late.id())::serving);
+        script.end();
+    }
+
+    private static Replica.Factory amidUpgrade(Replica.Factory real) {
+        return (context, checkpoint) -> real.open(
+                Interposer.wrap(
+                        ReplicaContext.class,
+                        context,
+                        "allows",
+                        (gate, allows) -> gate != FormatGate.SEED_FILE && (boolean) allows.apply(gate)),
+                checkpoint);
+    }
+
+    private static void assertNoFence(HandOverScript script, String reason) {
+        script.pass(30_000);
+        assertThat(script.inspector.ask(PARENT, new HandOver.ReadBirths()).births())
+                .isEmpty();
+        assertThat(script.inspector
+                        .ask(ShardId.CONTROL, new Growth.AskHindrance())
+                        .text())
+                .contains(reason);
+        script.send(script.moving());
+    }
+
+    /** Once the leads are spread. */
+    private static Node aFollowerOfTheChild(HandOverScript script) {
+        script.pass(30_000);
+        return script.world.node(
+                script.world.group(CHILD).leaders().getFirst().node().id() % 3 + 1);
+    }
+
+    private static List<String> seedsOn(Node node) {
+        return node.dataDisk().paths(CHILD + "/files/" + SeedFile.PREFIX + ".*");
+    }
+}
