@@ -35,6 +35,16 @@ Words that describe the click and that vendors give as evidence, such as `countr
 **What failed.** The fast scanner first handed any verdict with an unknown field to Jackson. `ItemScannerTest` holds that usual bodies need no parser, so
 the scanner now reports the names itself, and learns no layout from such an item.
 
+## Files
+
+`void` and `credits send` dropped unknown columns before the API could judge them, so [a charge became a credit](../bugs/2027-01-09-k104-charge-entered-as-credit.md).
+
+| option | result |
+|---|---|
+| Send the columns along | `--dry-run` and a void's preview never reach that reader. The product's own listings and exports would be refused. |
+| Refuse only amounts and trials | A second list, and `Account` would still be dropped from a void that it was meant to narrow. |
+| **Ask `StrayField` in the command** | Chosen. A copy of a click, an export's columns and a direction that agrees with the sign pass. |
+
 ## The other answers
 
 | what misled | now | what lost |

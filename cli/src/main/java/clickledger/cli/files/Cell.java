@@ -10,6 +10,13 @@ record Cell(String text, Form form) {
         /** Marked as meant exactly so: by {@link CsvGuard}, or by being a click or credit as the API lists it. */
         EXACT,
         /** A JSON object, array or boolean, which no field takes. */
-        OTHER
+        OTHER,
+        /** Of a column that is not read, but that the API may refuse. A row has it under the name that was written. */
+        STRAY
+    }
+
+    /** For two stray columns with one name. */
+    Cell and(Cell other) {
+        return equals(other) ? this : new Cell(text + ", " + other.text, form);
     }
 }

@@ -10,6 +10,7 @@ import clickledger.client.Credit;
 import clickledger.client.Outcome;
 import clickledger.core.io.Sha256;
 import clickledger.server.http.Values;
+import clickledger.server.ingest.StrayField;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -22,7 +23,9 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,10 @@ public final class CreditUpload {
             BigInteger duplicateMicros,
             long advertisers,
             @Nullable Credit largest) {}
+
+    private static final Set<String> CREDIT_WORDS = Set.of("credit", "cr");
+    private static final Set<String> CHARGE_WORDS = Set.of("charge", "debit", "dr");
+    private static final Set<String> EXPORTED_PERIODS = Set.of("period", "billing_period");
 
     private final Defaults defaults;
     private final boolean apply;
@@ -81,15 +88,7 @@ public final class CreditUpload {
         @Override
         public List<String> optionalColumns() {
             return List.of(
-                    "kind",
-                    "reason",
-                    "public_reason",
-                    "ad_id",
-                    "service_period",
-                    "currency",
-                    "type",
-                    "direction",
-                    "received_at");
+                    "kind", "reason", "public_reason", "ad_id", "service_period", "currency", "number", "received_at");
         }
 
         @Override
@@ -99,7 +98,7 @@ public final class CreditUpload {
 
         @Override
         public boolean isTotal(InputRow row) {
-            return "total".equals(row.optionalText("type"))
+            return new Cell("total", Cell.Form.STRAY).equals(row.cells().get("type"))
                     && !row.cells().containsKey("credit_id")
                     && !row.cells().containsKey("advertiser_id");
         }
@@ -220,17 +219,25 @@ public final class CreditUpload {
         }
     }
 
-    /** Only the sign tells a charge from a credit, so no column may say otherwise. An export calls every entry a credit. */
+    /**
+     * A column that the API would refuse is refused here, but for two kinds that are known to change nothing: a direction that
+     * agrees with the sign, and what an export adds. An export calls every entry a credit.
+     */
     private static long amountOf(InputRow row) {
         long amountMicros = row.signedNumber("amount_micros");
-        for (String field : List.of("type", "direction")) {
-            String word = Objects.requireNonNullElse(row.optionalText(field), "");
-            boolean contradicts = amountMicros > 0
-                    ? word.equalsIgnoreCase("charge") || word.equalsIgnoreCase("debit")
-                    : word.equalsIgnoreCase("credit") && !row.cells().containsKey("received_at");
-            if (contradicts) {
-                throw new BadRow(field + " is " + word + ", but amount_micros is " + amountMicros
-                        + "; it must be positive for a credit, and negative for a charge");
+        boolean isExported = row.cells().containsKey("number") && row.cells().containsKey("received_at");
+        for (String name : row.strays()) {
+            String word = row.text(name);
+            if (isExported && (EXPORTED_PERIODS.contains(name) || (name.equals("type") && word.equals("credit")))) {
+                continue;
+            }
+            if (!StrayField.isDirection(name)) {
+                throw new BadRow(StrayField.refusalOfCredit(name));
+            }
+            if (!(amountMicros < 0 ? CHARGE_WORDS : CREDIT_WORDS).contains(word.toLowerCase(Locale.ROOT))) {
+                throw new BadRow(name + " is " + word + ", but amount_micros is " + amountMicros
+                        + "; it must be positive for a credit and negative for a charge, and that column must say"
+                        + " credit or charge to match, or be left out");
             }
         }
         return amountMicros;

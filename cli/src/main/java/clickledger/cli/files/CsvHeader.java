@@ -3,6 +3,7 @@ package clickledger.cli.files;
 import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.http.Values;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,16 +11,27 @@ import java.util.Map;
 /**
  * Where a CSV file has the fields that are read.
  *
+ * @param strays the columns that are {@link WantedFields#isStray stray}
  * @param namedWidth the number of columns up to the last column that has a name
  */
 record CsvHeader(
-        IdColumn id, long line, List<String> names, Map<String, Integer> columns, int namedWidth, boolean hasQuotes) {
+        IdColumn id,
+        long line,
+        List<String> names,
+        Map<String, Integer> columns,
+        List<Integer> strays,
+        int namedWidth,
+        boolean hasQuotes) {
     /** It must have each required field, and none twice. */
     static CsvHeader of(Line line, WantedFields fields) throws IOException {
         List<String> names = namesIn(line);
         Map<String, Integer> columns = new LinkedHashMap<>();
+        List<Integer> strays = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {
             String field = fields.named(names.get(i));
+            if (field == null && fields.isStray(names.get(i))) {
+                strays.add(i);
+            }
             Integer earlier = field == null ? null : columns.put(field, i);
             if (earlier != null) {
                 throw new IOException("the header on line " + line.number() + " has the column " + field + " twice, as "
@@ -36,6 +48,7 @@ record CsvHeader(
                 line.number(),
                 names,
                 columns,
+                strays,
                 line.filledWidth(),
                 !line.quoted().isEmpty());
     }

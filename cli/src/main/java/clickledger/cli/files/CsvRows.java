@@ -201,7 +201,7 @@ final class CsvRows implements RowSource {
 
     private boolean hasData(Line line) {
         Map<String, Cell> cells = cells(line);
-        Cell action = cells.get("action");
+        Cell action = cells.get(WantedFields.ACTION);
         return validNumbers(cells) > 0
                 || LaterHeaders.hasUuid(line, header)
                 || (action != null && action.text().matches("(?i)void|retract"));
@@ -285,6 +285,13 @@ final class CsvRows implements RowSource {
                 cells.put(field, cell);
             }
         });
+        for (int column : header.strays()) {
+            String name = header.names().get(column);
+            Cell cell = column < line.values().size() ? cell(name, line.values().get(column)) : null;
+            if (cell != null) {
+                cells.merge(name, new Cell(cell.text(), Cell.Form.STRAY), Cell::and);
+            }
+        }
         return cells;
     }
 
@@ -300,6 +307,6 @@ final class CsvRows implements RowSource {
             text = value;
         }
         boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));
-        return absent ? null : new Cell(text, Cell.Form.PLAIN);
+        return absent && !field.equals(WantedFields.ACTION) ? null : new Cell(text, Cell.Form.PLAIN);
     }
 }

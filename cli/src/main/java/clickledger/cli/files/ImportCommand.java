@@ -51,6 +51,11 @@ public final class ImportCommand implements Callable<Integer> {
         }
 
         @Override
+        public boolean judgesStrays() {
+            return false;
+        }
+
+        @Override
         public List<String> optionalColumns() {
             return List.of("source", "currency");
         }

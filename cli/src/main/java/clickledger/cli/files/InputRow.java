@@ -5,6 +5,7 @@ import clickledger.server.http.Values;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +29,15 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
     @Nullable
     String optionalText(String field) {
         return cells.containsKey(field) ? text(field) : null;
+    }
+
+    /** The names of its {@link Cell.Form#STRAY stray} values. */
+    List<String> strays() {
+        return cells.entrySet().stream()
+                .filter(cell -> cell.getValue().form() == Cell.Form.STRAY)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     String text(String field) {

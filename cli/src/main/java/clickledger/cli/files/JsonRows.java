@@ -128,6 +128,9 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         for (Property property : row) {
             String field = fields.named(property.name);
             if (field == null || (!field.equals(property.name) && has(row, field))) {
+                if (property.value != null && fields.isStray(property.name)) {
+                    cells.merge(property.name, new Cell(property.value.text(), Cell.Form.STRAY), Cell::and);
+                }
                 continue;
             }
             String earlier = names.put(field, property.name);
@@ -139,8 +142,10 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 return;
             }
             Cell cell = property.value;
-            // Only a source can be empty, and rules tell that from none.
-            if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
+            if (field.equals(WantedFields.ACTION)) {
+                cells.put(field, cell == null ? new Cell("", Cell.Form.STRING) : cell);
+            } else if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
+                // Only a source can be empty, and rules tell that from none.
                 boolean exact = listed && cell.form() == Cell.Form.STRING;
                 cells.put(field, exact ? new Cell(cell.text(), Cell.Form.EXACT) : cell);
             }

@@ -10,7 +10,7 @@ interface RowSource {
         /**
          * Takes a row that could be split into values.
          *
-         * @param cells by the names of the {@link WantedFields}; an empty or null value is left out
+         * @param cells by the names of the {@link WantedFields}; an empty or null value is left out, unless it is the action
          * @param flaw what is wrong with the row even if each of its values is good
          */
         void row(long line, Map<String, Cell> cells, @Nullable String flaw);

@@ -29,6 +29,11 @@ final class Upload<T> {
 
         List<String> optionalColumns();
 
+        /** Whether the API looks at the fields that such an item doesn't have, so that {@link #item} must too. */
+        default boolean judgesStrays() {
+            return true;
+        }
+
         /** Called before the first row, unless this is a dry run. A wrong address or token then fails once, and not for each row. */
         default void start(ClickLedgerClient client, Output output) throws IOException {
             client.get("/v1/whoami");
@@ -156,13 +161,17 @@ final class Upload<T> {
 
     private void send(Path file, @Nullable ClickLedgerClient client) throws IOException {
         try (BufferedReader text = options.open(file)) {
-            RowSource source =
-                    options.rows(file, text, new WantedFields(kind.requiredColumns(), kind.optionalColumns()));
+            WantedFields fields = new WantedFields(kind.requiredColumns(), kind.optionalColumns());
+            RowSource source = options.rows(file, text, kind.judgesStrays() ? fields.withStrays() : fields);
+            JsonActions actions = source instanceof JsonRows && fields.named(WantedFields.ACTION) != null
+                    ? JsonActions.of(file, fields, options)
+                    : null;
             source.read(new RowSource.Listener() {
                 @Override
                 public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
                     try {
-                        InputRow row = new InputRow(cells, times, source.commaGroupsDigits());
+                        InputRow row = new InputRow(
+                                actions == null ? cells : actions.complete(cells), times, source.commaGroupsDigits());
                         if (kind.isTotal(row)) {
                             return;
                         }

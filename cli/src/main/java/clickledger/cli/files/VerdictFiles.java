@@ -4,7 +4,9 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
+import clickledger.server.http.ColumnNames;
 import clickledger.server.http.Values;
+import clickledger.server.ingest.StrayField;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Files of verdicts, to send or to retract. A plain list of click ids is enough; the rest has defaults. */
@@ -19,6 +22,9 @@ public final class VerdictFiles {
     static final List<String> REQUIRED_COLUMNS = List.of("click_id");
     static final List<String> OPTIONAL_COLUMNS = List.of(
             "verdict_id", "action", "reason", "public_reason", "event_time", "advertiser_id", "received_at", "status");
+
+    /** The {@link ColumnNames#key keys} of what else a file of clicks, a listing or a revision's causes say of a click. */
+    private static final Set<String> OF_A_CLICK = Set.of("adid", "costmicros", "costdelta", "currency", "source");
 
     /**
      * For rows that give none of their own.
@@ -74,10 +80,14 @@ public final class VerdictFiles {
     }
 
     static Verdict.Action actionOf(InputRow row) {
-        String action = row.optionalText("action");
+        // A bad id says more of what is wrong with a row, so it is reported first.
+        row.storedId("click_id");
+        String action = row.optionalText(WantedFields.ACTION);
         return switch (action == null ? "void" : action.toLowerCase(Locale.ROOT)) {
             case "void" -> Verdict.Action.VOID;
             case "retract" -> Verdict.Action.RETRACT;
+            case "" ->
+                throw new BadRow("action is missing; in a file that has actions, each row must say void or retract");
             default ->
                 throw new BadRow("action " + Values.quote(String.valueOf(action)) + " is neither void nor retract");
         };
@@ -90,6 +100,7 @@ public final class VerdictFiles {
         String ownId = row.optionalText("verdict_id");
         String reason = row.optionalText("reason");
         String publicReason = row.optionalText("public_reason");
+        refuseStrays(row);
         Verdict verdict = new Verdict(
                 ownId != null ? ownId : idsOf(file).of(advertiserId, eventTime),
                 clickId,
@@ -99,6 +110,21 @@ public final class VerdictFiles {
                 advertiserId,
                 publicReason != null ? publicReason : defaults.publicReason());
         return new VerdictRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
+    }
+
+    /** As the API does. But a row that is a copy of its click has the click's fields, which then neither narrow nor price the void. */
+    private static void refuseStrays(InputRow row) {
+        List<String> names = row.strays();
+        boolean copiesClick = row.cells().containsKey("event_time")
+                && (row.cells().containsKey("received_at")
+                        || names.stream().map(ColumnNames::key).anyMatch("adid"::equals));
+        for (String name : names) {
+            StrayField stray =
+                    copiesClick && OF_A_CLICK.contains(ColumnNames.key(name)) ? StrayField.NOTE : StrayField.of(name);
+            if (stray.spoilsVerdict(row.cells()::containsKey)) {
+                throw new BadRow(stray.refusal(name));
+            }
+        }
     }
 
     private VerdictIds idsOf(Path file) {

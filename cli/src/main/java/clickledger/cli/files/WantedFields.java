@@ -1,6 +1,7 @@
 package clickledger.cli.files;
 
 import clickledger.server.http.ColumnNames;
+import clickledger.server.ingest.StrayField;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class WantedFields {
     private static final int MAX_REMEMBERED_NAMES = 1000;
 
+    /** A file that has this field marks its rows with it, so a row that leaves it empty is told apart from one of any other file. */
+    static final String ACTION = "action";
+
     final IdColumn id;
 
     final List<String> required;
@@ -19,11 +23,28 @@ final class WantedFields {
     /** Every row of JSON has its names again. */
     private final Map<String, String> keysByName = new HashMap<>();
 
+    private final Map<String, Boolean> strayByName = new HashMap<>();
+    private boolean keepsStrays;
+
     /** The first that is required is the id. */
     WantedFields(List<String> required, List<String> optional) {
         id = IdColumn.of(required.getFirst());
         this.required = required;
         Stream.concat(required.stream(), optional.stream()).forEach(field -> byKey.put(ColumnNames.key(field), field));
+    }
+
+    /** Has the rows also hold their {@link Cell.Form#STRAY stray} values. */
+    WantedFields withStrays() {
+        keepsStrays = true;
+        return this;
+    }
+
+    /** Asked of a column or property that is not read. */
+    boolean isStray(String name) {
+        if (strayByName.size() == MAX_REMEMBERED_NAMES) {
+            strayByName.clear();
+        }
+        return keepsStrays && strayByName.computeIfAbsent(name, StrayField::spoilsCredit);
     }
 
     /** The field that a column or property of this name holds. */

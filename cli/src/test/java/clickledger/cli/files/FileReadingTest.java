@@ -662,7 +662,7 @@ class FileReadingTest {
     @Test
     void aRowMayMentionTheClickId() throws IOException {
         String rows = """
-                click_id,reason,sub_id,advertiser_id
+                click_id,reason,job_id,advertiser_id
                 a,repeated click_id,,
                 b,bot,{click_id},
                 c,bot,'click_id,
@@ -675,9 +675,9 @@ class FileReadingTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "click_id,sub_id\na,#clickid#\nb,x",
-                "click_id,sub_id\na,@CLICK_ID@\nb,x",
-                "sub_id,click_id\nclick_id,0194f6c2-7a10-7cc3-98c4-dc0c00170042\nx,b",
+                "click_id,job_id\na,#clickid#\nb,x",
+                "click_id,job_id\na,@CLICK_ID@\nb,x",
+                "job_id,click_id\nclick_id,0194f6c2-7a10-7cc3-98c4-dc0c00170042\nx,b",
                 "click_id,raw\na,\"{\n\"\"click_id\"\": 1,\n\"\"ad\"\": 2}\"\nb,x"
             })
     void aRowThatCanBeNoHeaderEndsNoFile(String rows) throws IOException {
@@ -688,11 +688,11 @@ class FileReadingTest {
     /** It is byte for byte a second header, with the columns swapped. */
     @Test
     void aBareMacroBesideAnIdInTheFirstColumnEndsTheFileUntilItIsGuarded() throws IOException {
-        assertThat(run("void", "click_id,sub_id\na,click_id\nb,x", UTF_8)).isOne();
+        assertThat(run("void", "click_id,job_id\na,click_id\nb,x", UTF_8)).isOne();
         assertThat(err.toString()).contains("line 2 may be a header", "apostrophe");
         assertThat(out).hasToString("");
 
-        assertThat(run("void", "click_id,sub_id\na,'click_id\nb,x", UTF_8)).isZero();
+        assertThat(run("void", "click_id,job_id\na,'click_id\nb,x", UTF_8)).isZero();
         assertThat(printed("click_id")).containsExactly("a", "b");
     }
 

@@ -6,7 +6,6 @@ import clickledger.core.credits.Credit;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads credits and charges. They all go to the control shard, so they share one key. */
@@ -24,10 +23,6 @@ final class CreditReader extends ItemReader<CreditPart> {
     private static final int SERVICE_PERIOD = 7;
     private static final int MAX_WORD_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
-
-    /** Without such a field, what was meant as a charge would be a credit. */
-    private static final Pattern DIRECTION =
-            Pattern.compile("(?i)((entry|transaction)_?)?type|direction|sign|(is_?)?debit");
 
     private final String currency;
     private final Text creditId = new Text();
@@ -83,9 +78,7 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     @Override
     void addUnknown(String name) {
-        if (stray == null
-                && (StrayField.of(name) != StrayField.NOTE
-                        || DIRECTION.matcher(name).matches())) {
+        if (stray == null && StrayField.spoilsCredit(name)) {
             stray = name;
         }
     }
@@ -93,11 +86,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     @Override
     @Nullable
     String faultOfWhole() {
-        return stray == null
-                ? null
-                : "a credit has no field " + Values.quote(stray)
-                        + ", and would take effect without it; it has credit_id,"
-                        + " advertiser_id, amount_micros (negative for a charge), kind, reason, public_reason, ad_id, service_period and currency";
+        return stray == null ? null : StrayField.refusalOfCredit(stray);
     }
 
     @Override

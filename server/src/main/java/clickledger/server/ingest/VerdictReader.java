@@ -11,6 +11,7 @@ import clickledger.server.http.Values;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the verdicts of one author. */
@@ -86,22 +87,16 @@ final class VerdictReader extends ItemReader<VerdictPart> {
         strays.putIfAbsent(StrayField.of(name), name);
     }
 
-    private boolean isHarmless(StrayField stray) {
-        return switch (stray) {
-            case NOTE -> true;
-            case ADVERTISER_ID -> has(ADVERTISER_ID);
-            case EVENT_TIME -> has(EVENT_TIME);
-            case REASON -> has(REASON);
-            case PUBLIC_REASON -> has(PUBLIC_REASON);
-            case AMOUNT, TRIAL, CONDITION, OTHER_ID -> false;
-        };
+    private boolean hasOptional(String name) {
+        return IntStream.rangeClosed(REASON, ADVERTISER_ID)
+                .anyMatch(field -> has(field) && FIELDS.name(field).equals(name));
     }
 
     @Override
     @Nullable
     String faultOfWhole() {
         for (Map.Entry<StrayField, String> stray : strays.entrySet()) {
-            if (!isHarmless(stray.getKey())) {
+            if (stray.getKey().spoilsVerdict(this::hasOptional)) {
                 return stray.getKey().refusal(stray.getValue());
             }
         }

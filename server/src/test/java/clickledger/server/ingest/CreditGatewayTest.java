@@ -50,7 +50,7 @@ class CreditGatewayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"type", "direction", "entryType", "is_debit"})
+    @ValueSource(strings = {"type", "direction", "entryType", "is_debit", "Transaction Type", "Dr/Cr"})
     void aFieldThatMayMeanAChargeIsNotIgnored(String field) {
         TestClient.Answer answer =
                 cluster.client().post("/v1/credits", CREDIT.replace("-5", "5, \"" + field + "\": \"charge\""));
