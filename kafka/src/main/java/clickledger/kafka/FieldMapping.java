@@ -24,7 +24,7 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
-/** Turns a record's value into an item of the API. It only renames: the cluster alone judges the values. */
+/** Turns a record's value into an item of the API. It only renames, and refuses what the cluster could not tell from another value. */
 final class FieldMapping {
     private static final List<String> CLICK =
             List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros", "source", "currency");
@@ -34,12 +34,15 @@ final class FieldMapping {
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DateTimeFeature.WRITE_DATES_AS_TIMESTAMPS)
-            .addModule(new SimpleModule().addSerializer(Struct.class, new StructSerializer()))
+            .addModule(new SimpleModule()
+                    .addSerializer(Struct.class, new StructSerializer())
+                    .addSerializer(ByteBuffer.class, new BufferSerializer()))
             .build();
 
     private final Batch.Kind kind;
     private final Map<String, JsonPointer> places = new LinkedHashMap<>();
     private final JsonPointer costParent;
+    private boolean trustsDefaults;
 
     /** Each renaming is {@code FIELD=NAME} or {@code FIELD=/JSON/POINTER}. */
     FieldMapping(Batch.Kind kind, List<String> renamings) {
@@ -59,6 +62,12 @@ final class FieldMapping {
         costParent = places.getOrDefault("cost_micros", topLevel("cost_micros")).head();
     }
 
+    /** For records in which nothing has replaced a null with its schema's default. */
+    FieldMapping trustingDefaults() {
+        trustsDefaults = true;
+        return this;
+    }
+
     private static JsonPointer topLevel(String name) {
         return JsonPointer.empty().appendProperty(name);
     }
@@ -69,6 +78,7 @@ final class FieldMapping {
             if (!(toTree(value) instanceof ObjectNode record)) {
                 throw invalid(value == null ? "the record has no value" : "the value is no JSON object, map or struct");
             }
+            places.forEach((field, place) -> refuseTwoReadings(field, place, record, value));
             byte[] item = JSON.writeValueAsBytes(rename(record));
             if (item.length >= Batch.MAX_BYTES) {
                 throw invalid("an item must be shorter than 16 MiB");
@@ -88,6 +98,40 @@ final class FieldMapping {
             return JSON.readTree(new ByteBufferBackedInputStream(bytes.duplicate()));
         }
         return JSON.valueToTree(value);
+    }
+
+    private void refuseTwoReadings(String field, JsonPointer place, ObjectNode record, @Nullable Object value) {
+        if (record.at(place).isBinary()) {
+            throw invalid(
+                    field + " is binary, and could be written as text in several ways; make it a string or a number");
+        }
+        // A default currency is the cluster's, which a null means too, or else the cluster rejects it.
+        if (!trustsDefaults && !field.equals("currency") && isDefault(value, place)) {
+            throw invalid(
+                    field + " is its schema's default, which may stand for a null; " + SinkSettings.HOW_TO_KEEP_NULLS);
+        }
+    }
+
+    /** Whether the value at that place, or one around it, is the default of its field. */
+    private static boolean isDefault(@Nullable Object parent, JsonPointer place) {
+        if (place.matches()) {
+            return false;
+        } else if (parent instanceof Map<?, ?> map) {
+            return isDefault(map.get(place.getMatchingProperty()), place.tail());
+        } else if (parent instanceof List<?> list) {
+            int index = place.getMatchingIndex();
+            return index >= 0 && index < list.size() && isDefault(list.get(index), place.tail());
+        } else if (parent instanceof Struct struct) {
+            Field field = struct.schema().field(place.getMatchingProperty());
+            Object value = field == null ? null : valueOf(struct, field);
+            return value != null && (value.equals(field.schema().defaultValue()) || isDefault(value, place.tail()));
+        }
+        return false;
+    }
+
+    /** In an optional field, null is a value, which the schema's default must not replace. */
+    private static @Nullable Object valueOf(Struct struct, Field field) {
+        return field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
     }
 
     private ObjectNode rename(ObjectNode record) {
@@ -151,13 +195,22 @@ final class FieldMapping {
         return new RejectedException("invalid", detail);
     }
 
+    /** Jackson's own can't put a direct or read-only buffer into a tree. */
+    private static final class BufferSerializer extends ValueSerializer<ByteBuffer> {
+        @Override
+        public void serialize(ByteBuffer bytes, JsonGenerator json, SerializationContext context) {
+            byte[] copy = new byte[bytes.remaining()];
+            bytes.get(bytes.position(), copy);
+            json.writeBinary(copy);
+        }
+    }
+
     private static final class StructSerializer extends ValueSerializer<Struct> {
         @Override
         public void serialize(Struct struct, JsonGenerator json, SerializationContext context) {
             json.writeStartObject();
             for (Field field : struct.schema().fields()) {
-                // In an optional field, null is a value, which the schema's default must not replace.
-                Object value = field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
+                Object value = valueOf(struct, field);
                 // As a number, a day would pass for its midnight.
                 if (value instanceof java.util.Date day
                         && Date.LOGICAL_NAME.equals(field.schema().name())) {

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Range;
@@ -41,9 +42,19 @@ final class SinkSettings extends AbstractConfig {
     private static final String ISOLATION = "consumer.override.isolation.level";
     private static final String AUTO_COMMIT = "consumer.override.enable.auto.commit";
     private static final String OFFSET_RESET = "consumer.override.auto.offset.reset";
+    private static final String CONVERTER = "value.converter";
+    private static final String REPLACES_NULL = ".replace.null.with.default";
+    private static final String IGNORES_DEFAULT = ".ignore.default.for.nullables";
+
+    static final String HOW_TO_KEEP_NULLS = "name the " + CONVERTER + " in the connector, with " + CONVERTER
+            + REPLACES_NULL + "=false for JsonConverter or " + CONVERTER + IGNORES_DEFAULT
+            + "=true for another, and set transforms.NAME" + REPLACES_NULL + "=false for each transform";
+
+    private final boolean keepsNulls;
 
     private SinkSettings(Map<String, String> given) {
         super(definition(), given, false);
+        keepsNulls = keepsNulls(given);
     }
 
     static SinkSettings of(Map<String, String> given) {
@@ -138,7 +149,22 @@ final class SinkSettings extends AbstractConfig {
     }
 
     FieldMapping mapping() {
-        return new FieldMapping(kind(), getList(FIELDS));
+        FieldMapping mapping = new FieldMapping(kind(), getList(FIELDS));
+        return keepsNulls ? mapping.trustingDefaults() : mapping;
+    }
+
+    /** Converters and transforms put defaults in unless told not to. The worker's converter ignores the connector's settings. */
+    private static boolean keepsNulls(Map<String, String> given) {
+        String converter = text(given, CONVERTER);
+        boolean converterKeeps = converter.matches("(.*\\.)?Json(Converter)?")
+                ? text(given, CONVERTER + REPLACES_NULL).equalsIgnoreCase("false")
+                : !converter.isEmpty()
+                        && text(given, CONVERTER + IGNORES_DEFAULT).equalsIgnoreCase("true");
+        return converterKeeps
+                && Stream.of(text(given, "transforms").split(",", -1))
+                        .filter(name -> !name.isBlank())
+                        .allMatch(name -> text(given, "transforms." + name.trim() + REPLACES_NULL)
+                                .equalsIgnoreCase("false"));
     }
 
     ClientOptions client() {

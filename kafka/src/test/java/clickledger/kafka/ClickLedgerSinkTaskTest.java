@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -220,6 +223,40 @@ class ClickLedgerSinkTaskTest {
         assertThat(new ClickLedgerSink().validate(settings).configValues().toString())
                 .contains(why)
                 .doesNotContain("secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            '', '', '', false
+            JsonConverter, '', '', false
+            '', replace.null.with.default=false, '', false
+            AvroConverter, replace.null.with.default=false, '', false
+            JsonConverter, replace.null.with.default=false, 'keeps, replaces', false
+            JsonConverter, replace.null.with.default=false, keeps, true
+            org.apache.kafka.connect.json.JsonConverter, replace.null.with.default=false, '', true
+            AvroConverter, ignore.default.for.nullables=true, '', true
+            """)
+    void aDefaultCostIsBilledOnlyIfItCannotHaveBeenANull(
+            String converter, String option, String transforms, boolean isBilled) {
+        settings.put("clickledger.fields", "cost_micros=/bids/0/cost");
+        settings.put("value.converter", converter);
+        settings.put("value.converter." + option.replaceFirst("=.*", ""), option.replaceFirst(".*=", ""));
+        settings.put("transforms", transforms);
+        settings.put("transforms.keeps.replace.null.with.default", "false");
+        Schema bid = SchemaBuilder.struct()
+                .field(
+                        "cost",
+                        SchemaBuilder.int64().optional().defaultValue(990_000L).build())
+                .build();
+        task.start(settings);
+
+        task.put(Stream.of(990_000L, 250_000L)
+                .map(cost -> record(Map.of("bids", List.of(new Struct(bid).put("cost", cost)))))
+                .toList());
+
+        assertThat(deadLetters)
+                .hasSize(isBilled ? 0 : 1)
+                .allMatch(letter -> letter.startsWith("0 invalid: cost_micros is its schema's default"));
     }
 
     private void assertStops(String why) {

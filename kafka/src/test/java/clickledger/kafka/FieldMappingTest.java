@@ -77,6 +77,19 @@ class FieldMappingTest {
     }
 
     @Test
+    void aBinaryIdIsRejectedByName() {
+        Schema schema =
+                SchemaBuilder.struct().field("click_id", Schema.BYTES_SCHEMA).build();
+        byte[] id = "c-4411".getBytes(UTF_8);
+        for (Object bytes : List.of(id, ByteBuffer.wrap(id), ByteBuffer.wrap(id).asReadOnlyBuffer())) {
+            for (Object value : List.of(new Struct(schema).put("click_id", bytes), Map.of("click_id", bytes))) {
+                assertThatThrownBy(() -> item(CLICKS, value)).hasMessageContaining("invalid: click_id is binary");
+                assertThatThrownBy(() -> item(VERDICTS, value)).hasMessageContaining("invalid: click_id is binary");
+            }
+        }
+    }
+
+    @Test
     void aDayIsNotTakenForItsMidnight() {
         Schema schema = SchemaBuilder.struct()
                 .field("event_time", org.apache.kafka.connect.data.Date.SCHEMA)
