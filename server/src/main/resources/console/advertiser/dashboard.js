@@ -4,11 +4,11 @@ import { ApiError, download, get, getAll } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money, percent, sum } from "../lib/numbers.js";
 import { may, session } from "../lib/session.js";
-import { MINUTE_MS, formatDay, formatDuration, formatMinute, formatSecond, iso } from "../lib/time.js";
-import { afterSealCard } from "../finance/after-seal.js";
+import { MINUTE_MS, formatDay, formatDuration, formatMinute, formatWatermark, iso } from "../lib/time.js";
+import { drawAfterSeal, loadAfterSeal } from "../finance/after-seal.js";
 import { action } from "../ui/forms.js";
 import { windowAddress } from "../ui/links.js";
-import { loaded } from "../ui/loading.js";
+import { describe, loaded } from "../ui/loading.js";
 import { badge, card, heading, link, muted, note, notice, sideBySide, tiles } from "../ui/parts.js";
 import { table, totalsColumns } from "../ui/table.js";
 import { Chart, slotBadges, slotName } from "./chart.js";
@@ -18,7 +18,7 @@ import { loadRevisions, revisionsCard } from "./revised.js";
 
 /** @import { Range, Slot } from "./range.js" */
 /** @import { Revisions } from "./revised.js" */
-/** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null, revisions: Revisions | null}} Figures */
+/** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null, revisions: Revisions | null, after: Api.AfterSeal | string | null}} Figures */
 
 const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000, month: 30_000 };
 /** Between refreshes the page asks only for the status, to learn soon that it can have none. */
@@ -47,20 +47,15 @@ export function dashboardPage(visit) {
   let dueMs = 0;
 
   async function load() {
-    /** @type {Api.Status | null} */
-    const status = asOf ? null : await get("/v1/status", {}, visit.signal);
-    if (!latest || !status?.now || !status.watermark || performance.now() >= dueMs) {
+    /** @type {Api.Status} */
+    const status = await get("/v1/status", {}, visit.signal);
+    if (!latest || !status.now || !status.watermark || performance.now() >= dueMs) {
       latest = undefined;
       // The present is the cluster's, which may be a manual clock, and never the browser's.
-      const now = asOf || status?.now;
+      const now = asOf || status.now;
       if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
-      latest = await loadFigures(visit, Date.parse(now), shown);
+      latest = await loadFigures(visit, Date.parse(now), status.next_seal?.period ?? "", shown);
       dueMs = performance.now() + REFRESH_MS[step] - STATUS_MS / 2;
-    }
-    const day = dayOf(latest.range);
-    if (afterSeal.hidden && day && day >= session().billing.first_period && day < (status?.next_seal?.period ?? "")) {
-      afterSeal.hidden = false;
-      fill(afterSeal, afterSealCard(visit.signal, advertiser, day, ad));
     }
     return latest;
   }
@@ -71,6 +66,8 @@ export function dashboardPage(visit) {
     const slots = slotsOf(figures.range, figures.counts);
     const steps = stepsCard(visit, slots, step);
     fill(summary, freshness(visit, figures), totalTiles(figures));
+    afterSeal.hidden = !figures.after;
+    fill(afterSeal, figures.after && drawAfterSeal(advertiser, formatDay(figures.range.fromMs), figures.after));
     chartCard.hidden = slots.length === 1;
     chart.show(slots, Date.parse(figures.counts.watermark));
     fill(
@@ -109,10 +106,11 @@ function countsPath({ values: [advertiser], query: { ad } }) {
 /**
  * @param {Visit} visit
  * @param {number} nowMs
+ * @param {string} firstUnsealed a day
  * @param {Figures | undefined} before
  * @returns {Promise<Figures>}
  */
-async function loadFigures(visit, nowMs, before) {
+async function loadFigures(visit, nowMs, firstUnsealed, before) {
   const {
     values: [advertiser],
     query,
@@ -122,6 +120,10 @@ async function loadFigures(visit, nowMs, before) {
   const ends = { from: iso(range.fromMs), to: iso(range.toMs) };
   /** @type {Api.Counts} */
   const counts = await getAll(countsPath(visit), "windows", { ...ends, step: range.step, as_of: query.as_of }, signal);
+  // Read with the totals, so that the two change together. They are shown even if this fails.
+  const day = dayOf(range);
+  const isSealed = day && day >= session().billing.first_period && day < firstUnsealed;
+  const after = isSealed ? await loadAfterSeal(signal, advertiser, day, query.ad).catch(describe) : null;
   // At the same watermark, so that the ads add up to the totals above them.
   const topQuery = { ...ends, as_of: counts.watermark, limit: query.rows ? MANY_ADS : FEW_ROWS };
   const top = query.ad ? null : await get(path`/v1/advertisers/${advertiser}/ads`, topQuery, signal);
@@ -130,7 +132,7 @@ async function loadFigures(visit, nowMs, before) {
     range.toMs - range.fromMs === MINUTE_MS &&
     counts.windows.find((minute) => minute.revised);
   const revisions = top && revised ? await loadRevisions(visit, revised, before?.revisions) : null;
-  return { range, nowMs, counts, top, revisions };
+  return { range, nowMs, counts, top, revisions, after };
 }
 
 /**
@@ -180,7 +182,7 @@ function totalsOfCsv(csv) {
  */
 function closerAddress(visit, slot, step) {
   const { ad } = visit.query;
-  if (ad && step === "minute") return windowAddress(visit.values[0], ad, slot.startMs, visit.query.as_of);
+  if (ad && step === "minute") return windowAddress(visit.values[0], ad, slot.startMs, visit.query);
   return changed(visit, {
     from: iso(slot.startMs),
     to: iso(slot.endMs),
@@ -194,7 +196,7 @@ function closerAddress(visit, slot, step) {
  * @param {Figures} figures
  */
 function freshness(visit, { range, nowMs, counts }) {
-  const watermark = h("strong", {}, `${formatSecond(counts.watermark)} ${session().billing.zone}`);
+  const watermark = h("strong", {}, `${formatWatermark(counts.watermark)} ${session().billing.zone}`);
   const shown = presetOf(visit.query)
     ? `From ${formatMinute(range.fromMs)}. `
     : `${formatMinute(range.fromMs)} to ${formatMinute(range.toMs)}. `;

@@ -1,6 +1,6 @@
 // @ts-check
 // Which stretch of time a dashboard shows, and in what steps. All of it lives in the address, so a view can be shared.
-import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, formatDay, startOf } from "../lib/time.js";
+import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, formatDay, startOf, wallClock } from "../lib/time.js";
 
 /** @typedef {{fromMs: number, toMs: number, step: Api.Step}} Range */
 /** @typedef {{startMs: number, endMs: number, totals: Api.Totals | null, revised: boolean, complete: boolean, isPart: boolean}} Slot `totals` is null while nothing is known, and `isPart` tells that an end of the range cuts the step */
@@ -38,6 +38,8 @@ export function presetOf(query) {
 
 /** @param {Visit["query"]} query */
 function spanMs(query) {
+  // Throws for an end that is no time.
+  for (const end of [query.from, query.to]) if (end) wallClock(end);
   const span = PRESETS.get(presetOf(query) ?? "") ?? Date.parse(query.to ?? "") - Date.parse(query.from ?? "");
   if (!(span > 0)) throw new Error("A range must end after it starts.");
   return span;

@@ -46,11 +46,11 @@ export function revisionsCard({ query }, { entries, isWhole }) {
   const ad = {
     title: "Ad",
     cell: (entry) =>
-      link(windowAddress(entry.advertiser_id, entry.ad_id, entry.window_start, query.as_of), `Ad ${entry.ad_id}`),
+      link(windowAddress(entry.advertiser_id, entry.ad_id, entry.window_start, query), `Ad ${entry.ad_id}`),
   };
   return card(
     "What revised this minute",
-    table([ad, ...revisionColumns()], entries),
+    table([ad, ...revisionColumns(query)], entries),
     !isWhole &&
       note(`These are the first ${count(MAX_ROWS)} by ad id, and only their ads are marked. Open an ad for its own.`),
   );

@@ -14,7 +14,7 @@ import { reasonBadge, verdictWords } from "./words.js";
  * The clicks and verdicts that caused one revision.
  * @param {Visit} visit
  */
-export function revisionPage({ values: [advertiser, entryId], signal }) {
+export function revisionPage({ values: [advertiser, entryId], query, signal }) {
   const causes = {
     path: path`/v1/advertisers/${advertiser}/ledger/${entryId}`,
     field: "causes",
@@ -28,14 +28,14 @@ export function revisionPage({ values: [advertiser, entryId], signal }) {
     const columns = causes.columns.filter((column) => withVerdicts || column.title !== "Verdict");
     return [
       revision.evidence && notice("warn", "The recount corrected this minute: ", given(revision.evidence)),
-      sideBySide(entryCard(revision.entry), saltsCard(revision)),
+      sideBySide(entryCard(revision.entry, query), saltsCard(revision)),
       card("Clicks and verdicts", growingTable(signal, { ...causes, columns }, revision)),
     ];
   }
 
   return [
     heading("What caused this revision", {
-      trail: [advertiserLink(advertiser, `Advertiser ${advertiser}`)],
+      trail: [advertiserLink(advertiser, `Advertiser ${advertiser}`, query)],
       about: "Read from the archive of raw clicks and verdicts.",
       actions: action("Download CSV", async () => {
         await download(`${causes.path}/causes.csv`, {}, `causes-${entryId}.csv`);
@@ -45,14 +45,17 @@ export function revisionPage({ values: [advertiser, entryId], signal }) {
   ];
 }
 
-/** @param {Api.Entry} entry */
-function entryCard(entry) {
+/**
+ * @param {Api.Entry} entry
+ * @param {Query} view
+ */
+function entryCard(entry, view) {
   const { advertiser_id: advertiser, ad_id: ad } = entry;
   return card(
     `Revision ${entry.revision}`,
     facts(
-      ["Ad", adLink(advertiser, ad)],
-      ["Minute", link(windowAddress(advertiser, ad, entry.window_start), formatMinute(entry.window_start))],
+      ["Ad", adLink(advertiser, ad, ad, view)],
+      ["Minute", link(windowAddress(advertiser, ad, entry.window_start, view), formatMinute(entry.window_start))],
       ["Reason", reasonBadge(entry.reason)],
       ["Billable clicks", `${signedCount(entry.clicks_delta)}, making ${count(entry.clicks)}`],
       [inCurrency("Spend"), [money(entry.cost_delta_micros, "+"), ", making ", money(entry.cost_micros)]],

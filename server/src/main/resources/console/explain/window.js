@@ -2,7 +2,7 @@
 import { changed, path } from "../lib/address.js";
 import { get, getAll } from "../lib/api.js";
 import { count, inCurrency, money, signedCount } from "../lib/numbers.js";
-import { MINUTE_MS, formatInstant, formatMinute, formatSecond, iso, startOf } from "../lib/time.js";
+import { MINUTE_MS, formatInstant, formatMinute, formatSecond, formatWatermark, iso, startOf } from "../lib/time.js";
 import { field, form } from "../ui/forms.js";
 import { adLink, advertiserLink, clickLink, invoiceLink, revisionLink } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
@@ -56,7 +56,7 @@ export function windowPage(visit) {
       earlier &&
         notice(
           "warn",
-          `These are the figures as they stood at ${formatSecond(ledger.watermark)}. `,
+          `These are the figures as they stood at ${formatWatermark(ledger.watermark)}. `,
           link(changed(visit, { as_of: null }), "Show the latest"),
         ),
       revisions(ledger),
@@ -66,7 +66,7 @@ export function windowPage(visit) {
   /** @param {Ledger} ledger */
   function revisions({ watermark, entries }) {
     const latest = entries.at(-1);
-    const asOf = note(`As of the watermark ${formatSecond(watermark)}.`);
+    const asOf = note(`As of the watermark ${formatWatermark(watermark)}.`);
     if (!latest) {
       return card(
         "Revisions",
@@ -83,13 +83,16 @@ export function windowPage(visit) {
         ["Billable clicks", count(latest.clicks)],
         [inCurrency("Spend"), money(latest.cost_micros)],
       ),
-      card("Revisions", table(revisionColumns(), entries), asOf),
+      card("Revisions", table(revisionColumns(visit.query), entries), asOf),
     ];
   }
 
   return [
     heading(`The minute from ${formatMinute(start)}`, {
-      trail: [advertiserLink(advertiser, `Advertiser ${advertiser}`), adLink(advertiser, ad, `Ad ${ad}`)],
+      trail: [
+        advertiserLink(advertiser, `Advertiser ${advertiser}`, visit.query),
+        adLink(advertiser, ad, `Ad ${ad}`, visit.query),
+      ],
       about:
         "A published figure is never overwritten: each change is a new revision. Choose one to see the clicks that caused it.",
     }),
@@ -122,7 +125,7 @@ function rawClicksCard(clicksPath, minute, loadLedger, signal) {
         }),
         note(
           voids
-            ? `Voids are marked as of the watermark ${formatSecond(ledger.watermark)}.`
+            ? `Voids are marked as of the watermark ${formatWatermark(ledger.watermark)}.`
             : "Which of these are void is not known here: the causes of this minute's revisions don't account for all its voids.",
         ),
       ];
@@ -182,10 +185,13 @@ function rawColumns(voids, watermark) {
   ];
 }
 
-/** @returns {Column<Api.Entry>[]} */
-export function revisionColumns() {
+/**
+ * @param {Query} view
+ * @returns {Column<Api.Entry>[]}
+ */
+export function revisionColumns(view) {
   return [
-    { title: "Revision", cell: (entry) => revisionLink(entry, `Revision ${entry.revision}`) },
+    { title: "Revision", cell: (entry) => revisionLink(entry, `Revision ${entry.revision}`, view) },
     { title: "Reason", cell: (entry) => reasonBadge(entry.reason) },
     { title: "Recorded", cell: (entry) => formatSecond(entry.recorded_at) },
     { title: "Billed to", cell: (entry) => invoiceLink(entry.advertiser_id, entry.billing_period) },

@@ -17,38 +17,52 @@ const TITLE = "After the seal";
  * @param {AbortSignal} signal
  * @param {string} advertiser
  * @param {string} day a sealed one
+ */
+export function afterSealCard(signal, advertiser, day) {
+  return loaded(
+    signal,
+    () => loadAfterSeal(signal, advertiser, day),
+    (after) => drawAfterSeal(advertiser, day, after),
+    () => REFRESH_MS,
+  );
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} advertiser
+ * @param {string} day a sealed one
  * @param {string} [ad]
  */
-export function afterSealCard(signal, advertiser, day, ad) {
+export function loadAfterSeal(signal, advertiser, day, ad) {
+  const changes = path`/v1/advertisers/${advertiser}/periods/${day}/changes`;
+  return wordsOn(409, get(changes, { ad_id: ad }, signal).then(withoutWatermark));
+}
+
+/**
+ * @param {string} advertiser
+ * @param {string} day
+ * @param {Api.AfterSeal | string} after or why it is not known
+ */
+export function drawAfterSeal(advertiser, day, after) {
   /** @type {Column<Api.BilledLater>[]} */
   const billing = [{ title: "Billed to", cell: (change) => periodLink(change.billing_period) }];
   if (may("finance", "advertiser"))
     billing.push({ title: "Invoice", cell: (change) => invoiceWords(advertiser, change) });
 
-  /** @param {Api.AfterSeal | string} after */
-  function render(after) {
-    if (typeof after === "string") return card(TITLE, empty(after));
-    const invoice = after.invoice && [" on ", invoiceLink(advertiser, day, `invoice No. ${after.invoice.number}`)];
-    return card(
-      TITLE,
-      note(
-        `The clicks of ${day} were billed`,
-        invoice,
-        " as ",
-        figures(after.invoiced),
-        ".",
-        after.changes.length > 0 && [" With these changes they are now ", figures(after.now), "."],
-      ),
-      table([...changeColumns(), ...billing], after.changes, "No click of this day has changed since."),
-      after.credits.length > 0 && table([...creditColumns(), ...billing], after.credits),
-    );
-  }
-  const changes = path`/v1/advertisers/${advertiser}/periods/${day}/changes`;
-  return loaded(
-    signal,
-    () => wordsOn(409, get(changes, { ad_id: ad }, signal).then(withoutWatermark)),
-    render,
-    () => REFRESH_MS,
+  if (typeof after === "string") return card(TITLE, empty(after));
+  const invoice = after.invoice && [" on ", invoiceLink(advertiser, day, `invoice No. ${after.invoice.number}`)];
+  return card(
+    TITLE,
+    note(
+      `The clicks of ${day} were billed`,
+      invoice,
+      " as ",
+      figures(after.invoiced),
+      ".",
+      after.changes.length > 0 && [" With these changes they are now ", figures(after.now), "."],
+    ),
+    table([...changeColumns(), ...billing], after.changes, "No click of this day has changed since."),
+    after.credits.length > 0 && table([...creditColumns(), ...billing], after.credits),
   );
 }
 

@@ -77,11 +77,6 @@ async function allRules(signal) {
   return rules;
 }
 
-/** @param {Api.Rule[]} rules */
-function countRetracted(rules) {
-  return rules.filter((rule) => rule.retracted_at).length;
-}
-
 /**
  * @param {Api.Criteria} criteria
  * @returns {Promise<Api.Preview>}
@@ -145,6 +140,8 @@ async function preview(criteria, signal) {
     numberColumn("Clicks", (row) => count(row.clicks)),
     numberColumn(inCurrency("Their cost"), (row) => money(row.cost_micros)),
   ];
+  /** @type {HTMLElement} */
+  const button = action("Apply this rule", () => apply(criteria, () => button.isConnected, signal), "danger");
   return [
     h("h2", {}, "Preview"),
     tiles(
@@ -152,13 +149,15 @@ async function preview(criteria, signal) {
       ["Sealed periods touched", count(sealed)],
       [inCurrency("Their cost"), money(touched.cost_micros)],
     ),
+    criteria.source !== criteria.source?.trim() &&
+      notice("warn", "The source begins or ends with a space, which counts as part of it."),
     sealed > 0 &&
       notice(
         "warn",
         "Sealed invoices don't change. Their clicks are credited on a later invoice, as prior-period lines.",
       ),
     table(columns, touched.periods, "No click to void so far. The rule would still catch those that arrive later."),
-    action("Apply this rule", () => apply(criteria, touched, countRetracted(rules), signal), "danger"),
+    button,
   ];
 }
 
@@ -181,17 +180,17 @@ async function create(criteria, ended) {
 
 /**
  * @param {Api.Criteria} criteria
- * @param {Api.Preview} previewed
- * @param {number} retractedThen how many rules were retracted before the preview
+ * @param {() => boolean} isOffered false once an edit has taken the preview away
  * @param {AbortSignal} signal
  */
-async function apply(criteria, previewed, retractedThen, signal) {
+async function apply(criteria, isOffered, signal) {
   const rules = await allRules(signal);
   const earlier = earlierRules(criteria, rules);
   const repeat = noticeOfRepeat(criteria, earlier);
   if (repeat) return repeat;
-  // A retraction bills clicks again that the preview took for void.
-  const touched = countRetracted(rules) === retractedThen ? previewed : await touchedBy(criteria);
+  // Since the preview, clicks may have arrived or been billed again.
+  const touched = await touchedBy(criteria);
+  if (!isOffered()) return null;
   const consequence = [
     `It voids ${counted(touched.clicks, "click")} worth `,
     money(touched.cost_micros),

@@ -6,7 +6,7 @@ import { count, inCurrency, money } from "../lib/numbers.js";
 import { may } from "../lib/session.js";
 import { formatExactly, formatSecond } from "../lib/time.js";
 import { confirmed, field, form } from "../ui/forms.js";
-import { loaded } from "../ui/loading.js";
+import { loaded, wordsOn } from "../ui/loading.js";
 import { badge, card, facts, given, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
 
@@ -65,7 +65,8 @@ export function rulesPage({ signal }) {
 export function rulePage({ values: [id], signal }) {
   // Outside of what is drawn again at each refresh, so that it keeps the focus and what was typed.
   const retraction = h("div");
-  const retract = may("fraud") && retractCard(id, signal);
+  const refusal = h("div");
+  const retract = may("fraud") && retractCard(id, refusal, signal);
 
   /** @param {Api.Rule} rule */
   function render(rule) {
@@ -106,14 +107,16 @@ export function rulePage({ values: [id], signal }) {
       (rule) => (rule.state === "retracted" ? null : REFRESH_MS),
     ),
     retraction,
+    refusal,
   ];
 }
 
 /**
  * @param {string} id
+ * @param {HTMLElement} refusal outlasts the card, which another's retraction takes away
  * @param {AbortSignal} signal
  */
-function retractCard(id, signal) {
+function retractCard(id, refusal, signal) {
   const consequence = `Every click that rule ${id} voided is charged again, unless another void stands. This can't be undone.`;
   const fields = [
     field("Reason, for staff only", "reason", { maxlength: 128, size: 50 }),
@@ -123,8 +126,12 @@ function retractCard(id, signal) {
     "Retraction",
     form("Retract this rule", fields, async ({ reason, public_reason }) => {
       if (!(await confirmed(signal, "Retract the rule", consequence))) return;
-      await write(path`/v1/rules/${id}/retract`, { reason: reason || null, public_reason: public_reason || null });
-      if (!signal.aborted) go(location.hash);
+      fill(refusal);
+      const reasons = { reason: reason || null, public_reason: public_reason || null };
+      const answer = await wordsOn(409, write(path`/v1/rules/${id}/retract`, reasons));
+      if (typeof answer === "string")
+        fill(refusal, notice("bad", "Your retraction and its reasons were not stored. ", answer));
+      else if (!signal.aborted) go(location.hash);
     }),
   );
 }

@@ -6,7 +6,7 @@ import { VERDICT_REACH_MS } from "../lib/limits.js";
 import { money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
 import { formatSecond } from "../lib/time.js";
-import { action, confirmed, field, form } from "../ui/forms.js";
+import { action, confirmed, field, form, reasonField } from "../ui/forms.js";
 import { card, given } from "../ui/parts.js";
 
 export const TOO_OLD_TO_VOID = "This click is too old to be voided: a void reaches 60 days back.";
@@ -36,7 +36,7 @@ export function voidCard(click, signal) {
     ` ${session().billing.currency}. The void is recorded under your name, and can be retracted.`,
   ];
   const fields = [
-    field("Reason, for staff only", "reason", { required: true, maxlength: 1024, size: 50 }),
+    reasonField(),
     field("Public reason, which the advertiser sees", "public_reason", { maxlength: 1024, size: 50 }),
   ];
   return card(

@@ -108,6 +108,14 @@ export function formatInstant(time) {
 }
 
 /**
+ * With its milliseconds, if it has any, so that typing it gives the same figures.
+ * @param {string} time
+ */
+export function formatWatermark(time) {
+  return Date.parse(time) % 1000 ? formatInstant(time) : formatSecond(time);
+}
+
+/**
  * With as many digits as it has.
  * @param {string} time
  */

@@ -1,5 +1,5 @@
 // @ts-check
-import { get } from "../lib/api.js";
+import { ApiError, get } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, percent } from "../lib/numbers.js";
 import { formatDuration, formatSecond } from "../lib/time.js";
@@ -40,7 +40,11 @@ export function clusterPage({ signal }) {
     ];
   }
 
-  const load = () => Promise.all([get("/v1/health", {}, signal), get("/v1/status", {}, signal)]);
+  const load = () =>
+    Promise.all([get("/v1/health", {}, signal), get("/v1/status", {}, signal)]).catch((error) => {
+      if (!before || !(error instanceof ApiError) || error.status !== 0) throw error;
+      throw new ApiError(0, `${error.message} The last answer came from node ${before.node}, which may be down.`);
+    });
   return [heading("Cluster"), loaded(signal, load, render, () => REFRESH_MS)];
 }
 
@@ -123,7 +127,11 @@ function nodesCard(rates, status) {
     {
       title: "State",
       cell: (node) => [
-        badge(node.state, /** @type {const} */ ({ ready: "good", catching_up: "warn", down: "bad" })[node.state]),
+        h(
+          "span",
+          { class: "node-state" },
+          badge(node.state, /** @type {const} */ ({ ready: "good", catching_up: "warn", down: "bad" })[node.state]),
+        ),
         node.disk_low && badge("disk low", "bad"),
         node.clock_agrees === false && badge("clock off", "bad"),
         node.avoided && badge(node.avoided.kind, "warn"),

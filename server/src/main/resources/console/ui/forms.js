@@ -34,6 +34,17 @@ export function idField(label, name, attributes = {}) {
   });
 }
 
+/** A reason that must be given. */
+export function reasonField() {
+  return field("Reason, for staff only", "reason", {
+    required: true,
+    pattern: ".*\\S.*",
+    title: "More than spaces",
+    maxlength: 1024,
+    size: 50,
+  });
+}
+
 /**
  * A form that shows what its action returns, or why it failed.
  * @param {string} submitLabel

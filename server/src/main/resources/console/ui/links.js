@@ -23,35 +23,50 @@ export function dayAddress(advertiser, day) {
   return dashboardAddress(advertiser, { from: iso(startMs), to: iso(endOf(startMs, "day")) });
 }
 
-/** @param {string} advertiser */
-export function advertiserLink(advertiser, label = advertiser) {
-  return link(dashboardAddress(advertiser), label);
+/**
+ * A dashboard's range, step and watermark. The pages below it hand them on, so that their links lead back to the same figures.
+ * @param {Query} query
+ */
+function viewOf({ range, from, to, step, as_of } = {}) {
+  return { range, from, to, step, as_of };
+}
+
+/**
+ * @param {string} advertiser
+ * @param {string} label
+ * @param {Query} [view]
+ */
+export function advertiserLink(advertiser, label = advertiser, view) {
+  return link(dashboardAddress(advertiser, viewOf(view)), label);
 }
 
 /**
  * @param {string} advertiser
  * @param {string} ad
+ * @param {string} label
+ * @param {Query} [view]
  */
-export function adLink(advertiser, ad, label = ad) {
-  return link(dashboardAddress(advertiser, { ad }), label);
+export function adLink(advertiser, ad, label = ad, view) {
+  return link(dashboardAddress(advertiser, { ad, ...viewOf(view) }), label);
 }
 
 /**
  * @param {string} advertiser
  * @param {string} ad
  * @param {string | number} start
- * @param {string} [asOf] an earlier watermark
+ * @param {Query} [view]
  */
-export function windowAddress(advertiser, ad, start, asOf) {
-  return href(path`/advertisers/${advertiser}/ads/${ad}/windows/${iso(new Date(start).getTime())}`, { as_of: asOf });
+export function windowAddress(advertiser, ad, start, view) {
+  return href(path`/advertisers/${advertiser}/ads/${ad}/windows/${iso(new Date(start).getTime())}`, viewOf(view));
 }
 
 /**
  * @param {Api.Entry} entry
  * @param {string} label
+ * @param {Query} [view]
  */
-export function revisionLink(entry, label) {
-  return link(href(path`/advertisers/${entry.advertiser_id}/entries/${entry.entry_id}`), label);
+export function revisionLink(entry, label, view) {
+  return link(href(path`/advertisers/${entry.advertiser_id}/entries/${entry.entry_id}`, viewOf(view)), label);
 }
 
 /** @param {string} period */

@@ -121,6 +121,10 @@ final class Browser implements AutoCloseable {
         act(By.name(field), input -> input.sendKeys(text));
     }
 
+    void clear(String field) {
+        act(By.name(field), WebElement::clear);
+    }
+
     /** The keys that fill a date field depend on the browser's locale, so its value is set instead. */
     void setTime(String field, String reading) {
         act(By.name(field), input -> script("arguments[0].value = arguments[1]", input, reading));

@@ -315,7 +315,7 @@ class CreditsTest {
         Command typed = run("credits", "send", file, "--kind", "pricing", "--reason", "why");
 
         assertThat(typed.out()).contains("2 new, 0 duplicate, 2 bad", "would credit 8.000000 and charge 4.000000");
-        assertThat(typed.err()).contains("typed.csv:2: type is Charge", "typed.csv:3: type is credit");
+        assertThat(typed.err()).contains("typed.csv:2: Type is Charge", "typed.csv:3: Type is credit");
         for (String name : List.of("credits.csv", "credits.ndjson")) {
             Path export = Files.writeString(
                     folder.resolve("exported-" + name),

@@ -1,0 +1,213 @@
+// @ts-check
+// The form for one credit or charge.
+import { go, href, path } from "../lib/address.js";
+import { ApiError, get, getAll, write } from "../lib/api.js";
+import { fill, h } from "../lib/dom.js";
+import { inCurrency, money } from "../lib/numbers.js";
+import { session } from "../lib/session.js";
+import { formatMinute } from "../lib/time.js";
+import { confirmed, field, form, idField, reasonField } from "../ui/forms.js";
+import { loaded } from "../ui/loading.js";
+import { card, note, notice } from "../ui/parts.js";
+import { markSeen, markSent, nextCreditId, unanswered } from "./unanswered.js";
+
+const KINDS = ["goodwill", "pricing", "overdelivery", "fraud"];
+const MICRO_DIGITS = 6;
+
+/** @type {Record<string, string>} */
+const LABELS = {
+  advertiser_id: "Advertiser id",
+  amount_micros: "Amount",
+  ad_id: "Ad id",
+  service_period: "Day",
+  public_reason: "Public reason",
+};
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} [enteredId] of the entry that led to this page
+ */
+export function entryCard(signal, enteredId) {
+  /** By advertiser. This form's retry keeps its id even if another tab has seen the outcome. @type {Map<string, string>} */
+  const sentIds = new Map();
+  const earlier = h(
+    "div",
+    { class: "stack" },
+    enteredId && ifStored(enteredId, signal, (entry) => notice("good", "Entered: ", entryWords(entry), ".")),
+    unanswered().map(({ creditId }) => ifStored(creditId, signal, lostAnswerNotice)),
+  );
+  const fields = [
+    idField("Advertiser id", "advertiser", { required: true }),
+    choice("Direction", "direction", ["credit", "charge"]),
+    field(inCurrency("Amount"), "amount", {
+      required: true,
+      inputmode: "decimal",
+      pattern: "[0-9]{1,9}(\\.[0-9]{1,6})?",
+      title: "Digits, with a point before any decimals, such as 80.50",
+    }),
+    choice("Kind", "kind", KINDS),
+    idField("Ad id, if it is for one", "ad"),
+    field("Day, if it is for one", "day", { type: "date" }),
+    reasonField(),
+    field("Public reason, which the advertiser sees", "public_reason", { maxlength: 1024, size: 50 }),
+  ];
+
+  /** @param {Record<string, string>} values */
+  async function enter(values) {
+    const { advertiser } = values;
+    const creditId = sentIds.get(advertiser) ?? nextCreditId(advertiser);
+    if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, creditId, signal))))
+      return null;
+    fill(earlier);
+    sentIds.set(advertiser, creditId);
+    markSent(advertiser, creditId);
+    const notEntered = await send(values, creditId, signal);
+    if (signal.aborted) return null;
+    // Not as the form's outcome, which an edit in the meantime would keep from being shown.
+    fill(earlier, notEntered);
+    sentIds.delete(advertiser);
+    markSeen(advertiser, creditId);
+    if (!notEntered) go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
+    return null;
+  }
+
+  return card(
+    "New entry",
+    form("Enter", fields, enter),
+    earlier,
+    note("To send a file of them, use clickledger credits send."),
+  );
+}
+
+/** @param {Record<string, string>} values */
+function microsOf({ amount, direction }) {
+  const [units, fraction = ""] = amount.split(".");
+  const micros = BigInt(units + fraction.padEnd(MICRO_DIGITS, "0"));
+  if (micros === 0n) throw new Error("The amount must be more than 0.");
+  return direction === "credit" ? micros : -micros;
+}
+
+/**
+ * An earlier try from another browser, or at another node's address, has left no id here. So it names the last entry of that amount.
+ * @param {Record<string, string>} values
+ * @param {string} creditId
+ * @param {AbortSignal} signal
+ */
+async function consequence(values, creditId, signal) {
+  const { advertiser, ad, day } = values;
+  const micros = microsOf(values);
+  /** @type {{credits: Api.Credit[]}} */
+  const { credits } = await getAll(path`/v1/advertisers/${advertiser}/credits`, "credits", {}, signal);
+  const alike = credits.findLast((entry) => entry.amount_micros === micros && entry.credit_id !== creditId);
+  return [
+    `Advertiser ${advertiser} is ${micros > 0 ? "credited" : "charged"} `,
+    size(micros),
+    " on its next invoice",
+    ad && `, for ad ${ad}`,
+    day && `, for the day ${day}`,
+    ". The entry is recorded under your name, and stays for ever.",
+    alike && h("strong", {}, " This would be in addition to ", entryWords(alike), "."),
+  ];
+}
+
+/**
+ * Gives a notice if an earlier try was stored in its place.
+ * @param {Record<string, string>} values
+ * @param {string} creditId
+ * @param {AbortSignal} signal
+ */
+async function send(values, creditId, signal) {
+  try {
+    const { duplicate } = await write("/v1/credits", {
+      credit_id: creditId,
+      advertiser_id: values.advertiser,
+      // Fifteen digits are exact in a number.
+      amount_micros: Number(microsOf(values)),
+      kind: values.kind,
+      reason: values.reason,
+      public_reason: values.public_reason || null,
+      ad_id: values.ad || null,
+      service_period: values.day || null,
+    });
+    return (
+      duplicate > 0 &&
+      notice(
+        "good",
+        "This entry is stored, from an earlier try, and counts once. Entering it again would make a second one.",
+      )
+    );
+  } catch (error) {
+    if (!(error instanceof ApiError) || error.isTemporary) throw error;
+    const stored = await find(creditId, signal);
+    if (!stored)
+      throw new Error(error.message.replace(/\w+_\w+/g, (name) => (LABELS[name] ? `“${LABELS[name]}”` : name)));
+    return notice(
+      "warn",
+      "This was not entered, because your earlier try was stored: ",
+      entryWords(stored),
+      ". To correct that, enter the difference. To add this one too, enter it again.",
+    );
+  }
+}
+
+/**
+ * @param {string} creditId
+ * @param {AbortSignal} signal
+ * @returns {Promise<Api.Credit | undefined>}
+ */
+async function find(creditId, signal) {
+  return (await get("/v1/credits", { credit_id: creditId }, signal)).credits[0];
+}
+
+/**
+ * @param {string} creditId
+ * @param {AbortSignal} signal
+ * @param {(entry: Api.Credit) => Content} render
+ */
+function ifStored(creditId, signal, render) {
+  return loaded(
+    signal,
+    () => find(creditId, signal),
+    (entry) => entry && render(entry),
+  );
+}
+
+/** @param {Api.Credit} entry */
+function lostAnswerNotice(entry) {
+  function dismiss() {
+    markSeen(entry.advertiser_id, entry.credit_id);
+    element.remove();
+  }
+  const element = notice(
+    "warn",
+    "Its answer was lost, but this was stored: ",
+    entryWords(entry),
+    ". ",
+    h("button", { type: "button", click: dismiss }, "Understood"),
+  );
+  return element;
+}
+
+/** @param {Api.Credit} entry */
+function entryWords({ number, amount_micros: micros, advertiser_id, author, received_at }) {
+  return [
+    `No. ${number}, a ${micros > 0 ? "credit" : "charge"} of `,
+    size(micros),
+    ` for advertiser ${advertiser_id}, by ${author} at ${formatMinute(received_at)}`,
+  ];
+}
+
+/** @param {bigint} micros */
+function size(micros) {
+  return [money(micros < 0 ? -micros : micros), ` ${session().billing.currency}`];
+}
+
+/**
+ * @param {string} label
+ * @param {string} name
+ * @param {string[]} values
+ */
+function choice(label, name, values) {
+  const options = values.map((value) => h("option", { value }, value));
+  return h("label", {}, h("span", {}, label), h("select", { name }, options));
+}
