@@ -300,6 +300,6 @@ final class SharedSearches<T, A> {
     private static Refusal stillSearching() {
         return new Refusal(
                 Refusal.Code.OVERLOADED,
-                "is still searching for the clicks of these or earlier voids; send them again within a minute");
+                "is still searching for the clicks of these or earlier items; send them again within a minute");
     }
 }

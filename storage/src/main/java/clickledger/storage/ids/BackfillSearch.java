@@ -9,6 +9,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,12 @@ record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters
         SoughtIds all =
                 SoughtIds.of(attempts.stream().map(BackfillSearch::keyOf).toList(), history);
         UnsettledRows rows = new UnsettledRows(attempts, history::hashOf);
-        OldIdFilters.Search search = (index, hashes) -> settle(index, rows.beginSegment(hashes), fromPosition, rows);
+        OldIdFilters.Search search = (index, hashes) -> {
+            int row = (int) Math.max(0, fromPosition - history.info(index).firstPosition());
+            while (row >= 0) {
+                row = settle(index, rows.beginPass(hashes), row, rows);
+            }
+        };
         if (fromPosition == 0) {
             filters.narrow(history, all, search);
         } else {
@@ -92,21 +98,23 @@ record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters
                         && ClickRules.areNear(reader.eventTimeAt(info.firstPosition() + match.row()), timeMs));
     }
 
-    private void settle(int index, long[] hashes, long fromPosition, UnsettledRows rows) {
-        if (hashes.length == 0) {
-            return;
-        }
-        SegmentInfo info = history.info(index);
-        int fromRow = (int) Math.max(0, fromPosition - info.firstPosition());
-        Matches matches = history.matches(index, hashes, fromRow, false);
+    /** Gives the row from which the segment needs another pass, or -1. */
+    private int settle(int index, long[] hashes, int fromRow, UnsettledRows rows) {
+        Matches matches = hashes.length == 0 ? new Matches() : history.matches(index, hashes, fromRow, false);
         if (matches.isEmpty()) {
-            return;
+            return -1;
         }
         IntFunction<IdHistory.ClickKey> keys = keys(index);
-        matches.stream()
-                .filter(match -> match.row() >= fromRow && match.decision() != Decision.INVALID)
-                .takeWhile(_ -> rows.needsMoreOfSegment())
-                .forEachOrdered(match -> rows.compareWith(keys.apply(match.row())));
+        for (Iterator<Match> inOrder = matches.stream().iterator(); inOrder.hasNext(); ) {
+            Match match = inOrder.next();
+            if (rows.passIsOver()) {
+                return match.row();
+            }
+            if (match.row() >= fromRow && match.decision() != Decision.INVALID) {
+                rows.compareWith(keys.apply(match.row()));
+            }
+        }
+        return -1;
     }
 
     /** Reads only the id and the event time of a segment's rows. */

@@ -39,7 +39,7 @@ final class SegmentHistory implements IdHistory {
     private static final int ROWS_A_STEP = 100_000;
 
     /** What looking up one id in a locator costs, in rows read. */
-    private static final int ROWS_A_LOOKUP = 10;
+    static final int ROWS_A_LOOKUP = 10;
 
     private enum Wanted {
         CLICKS,

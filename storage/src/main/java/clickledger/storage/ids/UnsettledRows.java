@@ -22,11 +22,15 @@ final class UnsettledRows {
     private static final Comparator<Row> BY_TIME =
             Comparator.comparingLong(Row::eventTimeMs).thenComparingInt(Row::place);
 
+    /** With those for each lookup, about what it costs to begin another pass over a segment. */
+    private static final int SPARE_READS = 4096;
+
     private final ToLongFunction<String> hashOf;
     private final Map<String, NavigableSet<Row>> byId = new HashMap<>();
     private final Long2IntOpenHashMap idsByHash = new Long2IntOpenHashMap();
     private final BitSet near = new BitSet();
-    private int hashesLeftInSegment;
+    private int hashesLeftInPass;
+    private long spareReads;
 
     UnsettledRows(List<Attempt> attempts, ToLongFunction<String> hashOf) {
         this.hashOf = hashOf;
@@ -39,21 +43,24 @@ final class UnsettledRows {
     }
 
     /** Gives those of the distinct hashes that are still sought. */
-    long[] beginSegment(long[] hashes) {
+    long[] beginPass(long[] hashes) {
         long[] sought =
                 Arrays.stream(hashes).filter(hash -> idsByHash.get(hash) > 0).toArray();
-        hashesLeftInSegment = sought.length;
+        hashesLeftInPass = sought.length;
+        spareReads = SPARE_READS + (long) SegmentHistory.ROWS_A_LOOKUP * sought.length;
         return sought;
     }
 
-    boolean needsMoreOfSegment() {
-        return hashesLeftInSegment > 0;
+    /** Whether all its ids are settled, or it has read so many rows of settled ones that a pass without them is quicker. */
+    boolean passIsOver() {
+        return hashesLeftInPass == 0 || spareReads == 0;
     }
 
-    /** Takes a valid attempt of the segment, with one of its sought hashes. */
+    /** Takes a valid attempt with one of the pass's hashes. */
     void compareWith(IdHistory.ClickKey stored) {
         NavigableSet<Row> rows = byId.get(stored.clickId());
         if (rows == null) {
+            spareReads--;
             return;
         }
         Set<Row> settled = rows.subSet(
@@ -63,7 +70,7 @@ final class UnsettledRows {
         settled.clear();
         if (rows.isEmpty()) {
             byId.remove(stored.clickId());
-            hashesLeftInSegment -= idsByHash.addTo(hashOf.applyAsLong(stored.clickId()), -1) == 1 ? 1 : 0;
+            hashesLeftInPass -= idsByHash.addTo(hashOf.applyAsLong(stored.clickId()), -1) == 1 ? 1 : 0;
         }
     }
 

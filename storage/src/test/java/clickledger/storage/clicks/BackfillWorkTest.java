@@ -15,7 +15,10 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.time.AdvanceClock;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -43,19 +46,38 @@ class BackfillWorkTest {
         assertThat(shard.store(row(STUCK), click(STUCK), row("c"), row("c")))
                 .containsExactly(DUPLICATE, DUPLICATE, ACCEPTED, DUPLICATE);
 
-        assertReplaySearchesNothing(1);
+        assertThat(shard.netClicks()).isOne();
+        ClickShardStatus.Counters counters = shard.status().counters();
+        history.searches = 0;
+
+        shard.rebuild();
+
+        assertThat(history.searches).isZero();
+        assertThat(shard.status().counters()).isEqualTo(counters);
     }
 
     @Test
     void norWhereTheRollAtACutComesBeforeTheEntry() {
         shard.store(click("c"));
-        CompletableFuture<Stored> stored = shard.send(LoneShard.request(List.of(row("c"), row("d"))));
-        shard.advanceTo(START_MS + 2 * DAY_MS);
+        shard.advanceTo(START_MS + 3 * DAY_MS);
+        shard.settle();
+        shard.restart();
+        shard.store(row("in the open segment"));
+        CompletableFuture<Object> inFlight = new CompletableFuture<>();
+        shard.proposalResult = inFlight;
+        shard.settle();
+        CompletableFuture<?> joined = CompletableFuture.allOf(
+                shard.send(LoneShard.request(List.of(row("c"), row("d")))),
+                shard.send(new AdvanceClock(START_MS + 4 * DAY_MS)));
+        shard.loop().run(100);
+        shard.proposalResult = null;
+        history.idsRead = 0;
 
-        assertThat(stored)
-                .as("in the entry that moved the clock")
-                .isCompletedWithValueMatching(answer -> answer.stampMs() > START_MS);
-        assertReplaySearchesNothing(2);
+        inFlight.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "the tick that they waited for is lost"));
+        shard.await(joined);
+
+        assertThat(history.idsRead).isZero();
+        assertThat(shard.netClicks()).isEqualTo(3);
     }
 
     @ParameterizedTest
@@ -147,13 +169,46 @@ class BackfillWorkTest {
                 .containsOnly(ACCEPTED);
     }
 
-    private void assertReplaySearchesNothing(int netClicks) {
-        assertThat(shard.netClicks()).isEqualTo(netClicks);
-        ClickShardStatus.Counters counters = shard.status().counters();
-        history.searches = 0;
-        shard.rebuild();
-        assertThat(history.searches).isZero();
-        assertThat(shard.status().counters()).isEqualTo(counters);
+    @Test
+    void theSearchForARowEndsAtItsFirstNearAttempt() {
+        storeAnOldBacklogOfTheStuckId();
+
+        assertThat(shard.store(row(STUCK))).containsExactly(DUPLICATE);
+
+        assertThat(history.idsRead).isBetween(1L, 10L);
+    }
+
+    @Test
+    void itEndsThereAlsoWhileOtherRowsAreStillSought() {
+        shard.store(Collections.nCopies(20_000, row(STUCK)).toArray(Attempt[]::new));
+        shard.settle();
+        shard.restart();
+        history.idsRead = 0;
+
+        assertThat(shard.store(row(STUCK), row("new"))).containsExactly(DUPLICATE, ACCEPTED);
+
+        assertThat(history.idsRead).isBetween(1L, 5000L);
+    }
+
+    @Test
+    void aLiveClickDoesNotUnpackTheBacklogOfItsId() {
+        storeAnOldBacklogOfTheStuckId();
+
+        assertThat(shard.store(new Attempt(STUCK, 17, 1, START_MS + 5 * DAY_MS, 1000, null)))
+                .containsExactly(ACCEPTED);
+
+        assertThat(history.idsRead).isBetween(1L, 10L);
+    }
+
+    private void storeAnOldBacklogOfTheStuckId() {
+        shard.advanceTo(START_MS + 5 * DAY_MS);
+        for (int request = 0; request < 6; request++) {
+            shard.store(many(_ -> row(STUCK)));
+        }
+        shard.call(new SaveCheckpoint());
+        shard.settle();
+        shard.restart();
+        history.idsRead = 0;
     }
 
     private void storeStuckIdWithAWaitingVoid() {

@@ -1,5 +1,6 @@
 package clickledger.storage.clicks;
 
+import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.Seeker;
 import clickledger.core.clicks.ids.IdIndex;
@@ -17,6 +18,9 @@ final class WatchedHistory {
 
     /** Searches of any kind, whole or a step. */
     long searches;
+
+    /** The rows of the archive whose id was read. */
+    long idsRead;
 
     Runnable beforeStep = () -> {};
 
@@ -45,11 +49,16 @@ final class WatchedHistory {
                                         .map(seeker -> counting((Seeker) seeker))
                                         .toList();
                     }
+                    idsRead += method.getName().matches("idAt|attemptAt") ? 1 : 0;
+                    if (type == IdIndex.Factory.class && method.getName().equals("open")) {
+                        arguments[2] = watched(ArchivedRows.class, (ArchivedRows) arguments[2]);
+                    }
                     try {
                         Object result = method.invoke(real, arguments);
                         return switch (result) {
                             case IdIndex index -> watched(IdIndex.class, index);
                             case IdHistory history -> watched(IdHistory.class, history);
+                            case ArchivedRows.Reader reader -> watched(ArchivedRows.Reader.class, reader);
                             case null, default -> result;
                         };
                     } catch (InvocationTargetException e) {
