@@ -41,6 +41,14 @@ public final class Doubt {
         NO_STAND_IN,
         /** A removed replica's node answers with an empty log. */
         DELETED_COUNTS,
+        /** A boot mark proves every disk that descends from the one that it marked, also by runs on another host. */
+        MARK_OF_ANY_RUN,
+        /** A host that a node has left keeps its mark for good. Under the rules, no node returns to the disk that it left there before that has ended. */
+        MARK_LASTS,
+        /** An operator's word ends whatever doubt it finds on arrival. */
+        WORD_FOR_ANY_RUN,
+        /** The consent to go on without lost disks holds for later losses too. */
+        CONSENT_STAYS,
         /** Outside the guarantee: the next machine may be put back once the last has a floor. */
         OVERLAP
     }
@@ -69,7 +77,7 @@ public final class Doubt {
 
     // Seeded schedules. Letters are lost, repeated and delayed past any fault. An append carries all of a log up to some entry.
 
-    enum Kind { VOTE, VOTED, STILL, STILL_SO, APPEND, APPENDED, HEARTBEAT, HEARD, ASK_LEADER, LEADER_SAYS, SURVEY, REMAINS }
+    enum Kind { VOTE, VOTED, STILL, STILL_SO, APPEND, APPENDED, HEARTBEAT, HEARD, ASK_LEADER, LEADER_SAYS, SURVEY, REMAINS, WORD }
     enum Role { FOLLOWER, CANDIDATE, WINNER, LEADER }
     record Letter(Kind kind, Run.Member from, Run.Member to, int run, int term, Log log, int number, int extra) {
         public String toString() { return to + " gets " + kind + " from " + from + " (run " + run + "): term " + term + (log == null ? "" : ", " + log) + ", #" + number; }
@@ -115,6 +123,10 @@ public final class Doubt {
             int boot = ++ids, run = ++ids;
             /** The log that its node has lost, until this one has taken its place. */
             Member standsFor;
+            /** What the host that it last left has marked, and the number of its images by then. */
+            Disk left; int imagesAtLeaving;
+            /** The logs that an operator has given up. */
+            int givenUp;
             Role role = Role.FOLLOWER;
             int votes, still, commit, round;
             final int[] voteRun = new int[12], match = new int[12], heardRound = new int[12];
@@ -204,6 +216,16 @@ public final class Doubt {
                 });
             }
 
+            /** With consent, it goes on without logs that are no more at hand. Giving up any other is the harm. */
+            void revive() {
+                int missing = members.stream().filter(other -> other.lost && log.names(other.id)).mapToInt(other -> other.bit).sum();
+                if (givenUp == 0 || log.isQuorum(~missing)) return;
+                if ((missing & ~givenUp) != 0 && !has(Reading.CONSENT_STAYS)) return;
+                enter(members.stream().mapToInt(other -> other.term).max().orElseThrow() + 1);
+                log = new Log(log, term, members.stream().filter(Member::runs).mapToInt(other -> other.bit).sum(), 0);
+                sync();
+            }
+
             // Raft.
 
             void stand() {
@@ -284,6 +306,7 @@ public final class Doubt {
                         questions.add(new Letter(letter.kind, from, this, 0, 0, null, letter.number, round));
                         answerQuestions();
                     }
+                    case WORD -> { if (!proven && (letter.run == run || has(Reading.WORD_FOR_ANY_RUN))) { floor = Log.EMPTY; sync(); } }
                     case LEADER_SAYS -> { if (letter.number == leaderQuestion) { leaderQuestion = 0; setFloor(letter.term, letter.log); } }
                     default -> { if (takesPart() && letter.term >= term) { enter(letter.term); raft(letter, from); } }
                 }
@@ -336,13 +359,14 @@ public final class Doubt {
             }
         }
 
-        enum Step { STAND, PROPOSE, RESEND, HEARTBEAT, SYNC, ASK_LEADER, SURVEY, KILL, REBOOT, POWER_CUT, PUT_BACK, LOSE_LOG, WORD, PARTITION, CHANGE, DELETE }
+        enum Step { STAND, PROPOSE, RESEND, HEARTBEAT, SYNC, ASK_LEADER, SURVEY, KILL, REBOOT, POWER_CUT, PUT_BACK, LOSE_LOG, WORD, PARTITION, CHANGE, DELETE, MOVE, MOVE_BACK }
 
         /** Each seed has its own mix of steps, and leaves some out. */
         void play() {
             int moves = size == 1 ? 0 : pick(0, 1);
             int[] weights = {pick(2, 6, 20), pick(5, 20), pick(2, 10), pick(0, 5), pick(1, 10, 30), pick(0, 10, 30), pick(2, 10, 30), pick(0, 2, 10),
-                pick(0, 0, 3), pick(0, 0, 1), size == 1 ? 0 : pick(3, 10, 25), size < 3 ? 0 : pick(0, 0, 0, 1), pick(0, 0, 2), pick(0, 3, 10), 12 * moves, moves * pick(0, 8)};
+                pick(0, 0, 3), pick(0, 0, 1), size == 1 ? 0 : pick(3, 10, 25), size < 3 ? 0 : pick(0, 0, 0, 1), pick(0, 0, 2), pick(0, 3, 10), 12 * moves, moves * pick(0, 8),
+                pick(0, 0, 5), size == 1 ? 0 : pick(0, 10)};
             for (int i = moves * pick(1, 2, 3); i > 0; i--) new Member(Log.EMPTY);
             int total = Arrays.stream(weights).sum();
             for (int steps = pick(20, 50, 150); now < steps; now++) {
@@ -375,6 +399,15 @@ public final class Doubt {
 
         void reboot(Member m) { m.boot = ++ids; m.bootMark = false; m.start(); }
 
+        void move(Member m) { m.left = m.bootMark ? m.disk : null; m.imagesAtLeaving = m.images.size(); reboot(m); }
+
+        /** It starts on the host that it left, from the disk that it had there or from a later image. */
+        void moveBack(Member m, Disk image) {
+            m.disk = image;
+            m.bootMark = has(image == m.left ? Reading.MARK_LASTS : Reading.MARK_OF_ANY_RUN);
+            m.left = null; m.boot = ++ids; forgetful = m; m.start();
+        }
+
         void take(Step step) {
             Member m = any(each -> switch (step) {
                 case PROPOSE, RESEND, HEARTBEAT, CHANGE -> each.role == Role.LEADER;
@@ -382,6 +415,7 @@ public final class Doubt {
                 case ASK_LEADER, SURVEY -> !each.proven;
                 case WORD -> !each.proven && each != forgetful && !has(Reading.OVERLAP);
                 case PUT_BACK -> forgetful == null || forgetful == each;
+                case MOVE_BACK -> (forgetful == null || forgetful == each) && each.left != null;
                 case LOSE_LOG -> (forgetful == null || forgetful == each) && each.standsFor == null && members.size() < 12;
                 case DELETE -> each != forgetful && !committed.names(each.id) && each.images.stream().anyMatch(image -> image.log.names(each.id))
                         && members.stream().allMatch(other -> committed.holds(other.log.lastChange()));
@@ -412,7 +446,9 @@ public final class Doubt {
                     if (staged && chance(0.8)) { near = ~(1 << random.nextInt(members.size())) | m.bit; if (chance(0.6)) m.survey(); else m.askLeader(); }
                 }
                 case LOSE_LOG -> { m.lost = true; m.role = Role.FOLLOWER; (forgetful = new Member(Log.EMPTY)).standsFor = m; }
-                case WORD -> { m.floor = Log.EMPTY; m.sync(); }
+                case WORD -> mail.add(new Due(now + pick(0, 0, 5, 30), new Letter(Kind.WORD, m, m, m.run, 0, null, 0, 0)));
+                case MOVE -> move(m);
+                case MOVE_BACK -> { int at = random.nextInt(m.imagesAtLeaving - 1, m.images.size()); moveBack(m, at < m.imagesAtLeaving ? m.left : m.images.get(at)); }
                 case PARTITION -> { apart = random.nextInt(1 << 12) & random.nextInt(1 << 12) | m.bit; apartUntil = now + random.nextInt(40); }
                 case CHANGE -> m.changeVoters();
                 case DELETE -> { m.deleted = true; m.role = Role.FOLLOWER; for (Member other : members) other.match[m.id] = 0; }
@@ -439,6 +475,12 @@ public final class Doubt {
                     case "restarts" -> m.start();
                     case "is-imaged" -> { m.images.clear(); m.images.add(m.disk); }
                     case "is-put-back" -> { m.disk = m.images.getFirst(); reboot(m); }
+                    case "moves" -> move(m);
+                    case "moves-back" -> moveBack(m, m.images.getFirst());
+                    case "is-vouched-for" -> held.add(new Letter(Kind.WORD, m, m, m.run, 0, null, 0, 0));
+                    case "starts-empty" -> { m.lost = true; m.role = Role.FOLLOWER; new Member(Log.EMPTY).standsFor = m; }
+                    case "gives-up" -> m.givenUp = named;
+                    case "revives" -> m.revive();
                     case "surveys" -> m.survey();
                     case "asks" -> m.askLeader();
                     default -> held.stream().filter(l -> l.to == m && in(named, l.from.id) && l.kind == Kind.valueOf(words[1])).toList().forEach(m::receive);
@@ -488,7 +530,11 @@ public final class Doubt {
             new Story(Reading.NO_SECOND_ROUND, 5, "E stands; E stands; E stands B; B is-put-back; B surveys ACD; A stands BC; A syncs; D VOTE E"),
             // Three voters, and a candidate that is none of them.
             new Story(Reading.NO_SECOND_ROUND, 4, "A stands BCD; A leaves BCD; A syncs; B stands ACD; C is-imaged; A stands C; C is-put-back; C asks BD; B appends C; B syncs; D VOTE A"),
-            new Story(Reading.ANY_RUN, 5, "A stands BCDE; B is-imaged; E stands B; B is-put-back; B asks ACD; A appends BC; A syncs; D VOTE E; B STILL E"));
+            new Story(Reading.ANY_RUN, 5, "A stands BCDE; B is-imaged; E stands B; B is-put-back; B asks ACD; A appends BC; A syncs; D VOTE E; B STILL E"),
+            new Story(Reading.MARK_OF_ANY_RUN, 3, "A stands BC; B moves; B asks AC; B is-imaged; A appends B; A syncs; B moves-back; B stands C"),
+            new Story(Reading.MARK_LASTS, 3, "A stands BC; B is-imaged; B moves; B asks AC; A appends B; A syncs; B moves-back; B stands C"),
+            new Story(Reading.WORD_FOR_ANY_RUN, 3, "A stands BC; B is-imaged; A appends B; A syncs; B is-vouched-for; B is-put-back; B WORD B; B stands C"),
+            new Story(Reading.CONSENT_STAYS, 3, "B starts-empty; C starts-empty; A gives-up BC; A revives; A stands DE; A syncs; D stands E; D syncs; D starts-empty; E starts-empty; A revives; A stands FG"));
 
     static String outcome(Story story, Set<Reading> readings) {
         try { new Run(1, story.voters, readings, false).tell(story.steps); return "clean"; } catch (Broken broken) { return broken.getMessage(); }
