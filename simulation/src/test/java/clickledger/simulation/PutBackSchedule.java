@@ -113,6 +113,58 @@ final class PutBackSchedule {
         write();
     }
 
+    /** A copy from the node's second host starts on its first. */
+    void startALaterCopyOnAnEarlierHost() {
+        Runnable moveBack = rebooted.moveToAnotherHost();
+        rebooted.start();
+        await(rebooted::ready);
+        write();
+        Runnable putBack = takeImage();
+        write();
+        putBack.run();
+        moveBack.run();
+        rebooted.start();
+        demandRefusalUntilTheWitnessesReturn();
+    }
+
+    /** The first host still has the disks as the node left them, and their boot marks. */
+    void undoAMove(long afterMs) {
+        Runnable putBack = takeImage();
+        Runnable moveBack = rebooted.moveToAnotherHost();
+        rebooted.start();
+        demandRefusal();
+        rebooted.trust();
+        write();
+        scheduler.runFor(afterMs);
+        putBack.run();
+        moveBack.run();
+        world.network().isolate(rebooted);
+        rebooted.start();
+        scheduler.runFor(3000);
+        assertThat(rebooted.isInDoubt())
+                .as("doubt of the disk that was left behind")
+                .isTrue();
+        world.network().heal();
+        demandRefusalUntilTheWitnessesReturn();
+    }
+
+    void deliverATrueWordToALaterRun() {
+        Runnable putBack = takeImage();
+        write();
+        Runnable word = rebooted.delayedWord();
+        scheduler.runFor(100);
+        putBack.run();
+        demandRefusal();
+        word.run();
+        behind.forEach(Node::trust);
+        demandRefusalUntilTheWitnessesReturn();
+    }
+
+    void runForLongAndRestartInABareMajority() {
+        scheduler.runFor(6 * 60_000);
+        killAllAndStartABareMajority();
+    }
+
     void killAllAndStartABareMajority() {
         world.nodes().forEach(Node::kill);
         rebooted.start();
@@ -233,6 +285,12 @@ final class PutBackSchedule {
                         10_000))
                 .as(() -> "a shard serves: " + world.groups())
                 .isFalse();
+    }
+
+    private void demandRefusalUntilTheWitnessesReturn() {
+        demandRefusal();
+        witnesses.forEach(Node::start);
+        demandService();
     }
 
     private void demandService() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.simulation.world.Violation;
+import clickledger.testkit.KnownIssue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,32 @@ class PutBackTest {
     @ValueSource(ints = {3, 5})
     void aBareMajorityWithARebootedMachineWaitsForAWord(int nodes) {
         run(nodes, PutBackSchedule::rebootInABareMajority);
+    }
+
+    @Test
+    void theBootMarksOfAnEarlierHostProveNoLaterCopy() {
+        run(3, PutBackSchedule::startALaterCopyOnAnEarlierHost);
+    }
+
+    @Test
+    void bootMarksEndMinutesAfterTheirNodeHasLeft() {
+        new PutBackSchedule(FIRST_SEED, 3).undoAMove(5 * 60_000);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "doubt of the disk that was left behind")
+    void aMoveThatIsUndoneAtOnceLosesNothing() {
+        new PutBackSchedule(FIRST_SEED, 3).undoAMove(0);
+    }
+
+    @Test
+    void bootMarksLastWhileTheirNodeRuns() {
+        new PutBackSchedule(FIRST_SEED, 3).runForLongAndRestartInABareMajority();
+    }
+
+    @Test
+    void aWordHoldsOnlyForTheRunThatItWasGivenFor() {
+        run(3, PutBackSchedule::deliverATrueWordToALaterRun);
     }
 
     @Test

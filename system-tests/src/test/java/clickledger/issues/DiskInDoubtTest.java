@@ -69,6 +69,11 @@ class DiskInDoubtTest {
         try (ManualCluster cluster = start()) {
             LocalNode rebooted = cluster.local().node(2);
             cluster.store("/v1/clicks", clicks("a"));
+            String earlierRun = cluster.node(2)
+                    .get("/v1/nodes/2/trust")
+                    .json()
+                    .required("run")
+                    .stringValue();
             cluster.local().node(1).kill();
             rebooted.kill();
             Files.delete(BootFolder.of(NodeConfig.read(rebooted.configDir())).resolve("boot.marks"));
@@ -76,6 +81,12 @@ class DiskInDoubtTest {
             assertThatNode2Waits(cluster);
             assertThat(cluster.node(3).post("/v1/nodes/9/trust", Map.of()).status())
                     .isEqualTo(404);
+            assertThat(cluster.node(3).post("/v1/nodes/2/trust", Map.of()).status())
+                    .isEqualTo(400);
+            assertThat(cluster.node(3)
+                            .post("/v1/nodes/2/trust", Map.of("run", earlierRun))
+                            .status())
+                    .isEqualTo(409);
 
             assertThat(Command.run(cluster.local().directory(), "nodes", "trust", "2")
                             .succeeded()

@@ -5,6 +5,7 @@ import clickledger.cli.api.Output;
 import clickledger.cli.node.NodeAddress;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.machine.Elapsed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -188,11 +189,9 @@ public final class NodesCommand {
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        // The operator vouches for the disk as it is now. A repeated or late request could reach one that was put back
-        // since.
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(Duration.ofSeconds(15)).open()) {
-            output.report(client.post(NodeProgress.PATH + "/" + id + "/trust", Map.of()), answer -> {
+            output.report(vouchFor(client, id), answer -> {
                 String shards = answer.required("shards")
                         .valueStream()
                         .map(JsonNode::stringValue)
@@ -200,6 +199,18 @@ public final class NodesCommand {
                 output.line("node %d %s", id, shards.isEmpty() ? "waits in no shard" : "now votes in " + shards);
             });
         }
+    }
+
+    /** The operator means the disk that the node has now. One that starts while the command waits may have another. */
+    private static JsonNode vouchFor(ClickLedgerClient client, int id) throws IOException {
+        String path = NodeProgress.PATH + "/" + id + "/trust";
+        long askedMs = Elapsed.nowMs();
+        JsonNode present = client.get(path);
+        if (present.required("running_ms").asLong() <= Elapsed.nowMs() - askedMs) {
+            throw new IOException(
+                    "node " + id + " has only just started; if its disk is still no old copy, run this again");
+        }
+        return client.post(path, Map.of("run", present.required("run").stringValue()));
     }
 
     private static void assign(ClickLedgerClient client, int id, String duty) {

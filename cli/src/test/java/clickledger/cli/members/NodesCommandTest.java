@@ -10,30 +10,48 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodesCommandTest {
+    private final List<String> posts = new CopyOnWriteArrayList<>();
+
+    @TempDir
+    Path folder;
+
     @Test
-    void trustInANodeThatIsDownDoesNotWaitForItsNextBoot(@TempDir Path folder) throws IOException {
-        AtomicInteger posts = new AtomicInteger();
+    void trustInANodeThatIsDownDoesNotWaitForItsNextBoot() throws IOException {
+        assertThat(trustANodeThatHasRunFor(3_600_000)).isOne();
+        assertThat(posts).containsExactly("{\"run\":\"a1\"}");
+    }
+
+    @Test
+    void noWordIsGivenForARunThatBeganAfterTheCommand() throws IOException {
+        assertThat(trustANodeThatHasRunFor(0)).isOne();
+        assertThat(posts).isEmpty();
+    }
+
+    /** The first word gets 503. Gives the exit code. */
+    private int trustANodeThatHasRunFor(long runningMs) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
             try (exchange) {
-                boolean isFirstPost = exchange.getRequestMethod().equals("POST") && posts.incrementAndGet() == 1;
-                exchange.sendResponseHeaders(isFirstPost ? 503 : 200, 0);
-                exchange.getResponseBody().write("{\"shards\": []}".getBytes(UTF_8));
+                boolean isPost = exchange.getRequestMethod().equals("POST");
+                if (isPost) {
+                    posts.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                }
+                exchange.sendResponseHeaders(isPost && posts.size() == 1 ? 503 : 200, 0);
+                String answer = "{\"shards\": [], \"run\": \"a1\", \"running_ms\": " + runningMs + "}";
+                exchange.getResponseBody().write(answer.getBytes(UTF_8));
             }
         });
         node.start();
         try {
             String url = "http://127.0.0.1:" + node.getAddress().getPort();
             String token = Files.writeString(folder.resolve("token"), "t").toString();
-
-            assertThat(Main.commandLine().execute("nodes", "trust", "2", "--url", url, "--token-file", token))
-                    .isOne();
-            assertThat(posts).hasValue(1);
+            return Main.commandLine().execute("nodes", "trust", "2", "--url", url, "--token-file", token);
         } finally {
             node.stop(0);
         }

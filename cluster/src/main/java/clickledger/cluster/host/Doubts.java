@@ -5,14 +5,18 @@ import clickledger.cluster.machine.Steps;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.io.Format;
 import clickledger.core.io.FormatGate;
+import clickledger.core.io.Since;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.raft.Testimony;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,24 +46,39 @@ public final class Doubts {
     @Format(value = "doubt.read", since = 3)
     public record Read() implements Request<Report> {}
 
-    /** An operator's word that the node's disk is no old copy. The answer names the shards whose doubt that has ended. */
+    /**
+     * An operator's word that the disk of one {@link Run} is no old copy. The answer names the shards whose doubt that has ended.
+     *
+     * @param run null from the release before, whose words are refused
+     */
     @Format(value = "doubt.word", since = 3)
-    public record Word() implements Request<Report> {}
+    public record Word(@Since(4) @Nullable String run) implements Request<Report> {}
+
+    @Format(value = "doubt.read-run", since = 4)
+    public record ReadRun() implements Request<Run> {}
+
+    /** One life of a node's process. */
+    @Format(value = "doubt.run", since = 4)
+    public record Run(String id, long ageMs) {}
 
     @Format(value = "doubt.report", since = 3)
     public record Report(List<ShardId> shards) {}
 
     private final HostServices services;
+    private final String run;
+    private final long startedMs;
 
     Doubts(HostServices services) {
         this.services = services;
+        run = HexFormat.of().toHexDigits(services.machine().random().nextLong());
+        startedMs = services.loop().elapsedMs();
     }
 
-    /** For any thread. A node of the release before is never in doubt, and doesn't know these requests. */
-    public static CompletableFuture<Report> ask(Shards shards, int node, Request<Report> request, long timeoutMs) {
+    /** For any thread. A node of 0.3.0 is never in doubt, and doesn't know the request. */
+    public static CompletableFuture<Report> read(Shards shards, int node, long timeoutMs) {
         return shards.callNode(node, new ReleaseReport.Read(), timeoutMs)
                 .thenCompose(release -> release.speaks(FormatGate.TESTIMONY)
-                        ? shards.callNode(node, request, timeoutMs)
+                        ? shards.callNode(node, new Read(), timeoutMs)
                         : CompletableFuture.completedFuture(new Report(List.of())));
     }
 
@@ -67,7 +86,13 @@ public final class Doubts {
         services.transport()
                 .serve(Testify.class, (_, ask) -> Steps.done().thenComposeAsync(_ -> testify(ask), services.loop()));
         services.transport().serve(Read.class, (_, _) -> CompletableFuture.supplyAsync(this::report, services.loop()));
-        services.transport().serve(Word.class, (_, _) -> CompletableFuture.supplyAsync(this::trust, services.loop()));
+        services.transport()
+                .serve(Word.class, (_, word) -> CompletableFuture.supplyAsync(() -> trust(word), services.loop()));
+        services.transport()
+                .serve(
+                        ReadRun.class,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                new Run(run, services.loop().elapsedMs() - startedMs)));
     }
 
     private CompletableFuture<Testified> testify(Testify ask) {
@@ -85,7 +110,16 @@ public final class Doubts {
                 .toList());
     }
 
-    private Report trust() {
+    private Report trust(Word word) {
+        if (!run.equals(word.run())) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    word.run() == null
+                            ? "node " + services.self()
+                                    + " takes a word only from its own release's command, sent to its own URL"
+                            : "the word is not for the present run of node " + services.self()
+                                    + ", which may have another disk");
+        }
         List<RaftMember> members = leaderless().toList();
         for (RaftMember member : members) {
             LOG.warn("{} votes without proof that its log is current, on an operator's word", member.shard());

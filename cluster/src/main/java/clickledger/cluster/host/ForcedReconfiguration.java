@@ -2,7 +2,6 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.RetiredLogs;
-import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
@@ -12,10 +11,10 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -23,11 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a shard go on from the most advanced log that is left, after most of its voters have lost theirs. Only an operator can know
- * that those won't come back, and says so with a file in the data folder. It runs on the node's loop.
+ * that those won't come back, and says so with a {@link LostDisksConsent}. It runs on the node's loop.
  */
 final class ForcedReconfiguration {
-    static final String CONSENT = "lost-disks-are-gone";
-
     private static final Logger LOG = LoggerFactory.getLogger(ForcedReconfiguration.class);
     private static final long TIMEOUT_MS = 1000;
     private static final long RESCUE_TIMEOUT_MS = 120_000;
@@ -60,10 +57,16 @@ final class ForcedReconfiguration {
 
     private final HostServices services;
     private final Map<ShardId, ReplicaKeeper> keepers;
+    private final LostDisksConsent consent;
     private final Consumer<ShardId> onAsked;
 
     /** {@code onAsked} hears of each shard in which another node counts this one as a voter. */
-    ForcedReconfiguration(HostServices services, Map<ShardId, ReplicaKeeper> keepers, Consumer<ShardId> onAsked) {
+    ForcedReconfiguration(
+            HostServices services,
+            Map<ShardId, ReplicaKeeper> keepers,
+            LostDisksConsent consent,
+            Consumer<ShardId> onAsked) {
+        this.consent = consent;
         this.onAsked = onAsked;
         this.services = services;
         this.keepers = keepers;
@@ -75,35 +78,13 @@ final class ForcedReconfiguration {
         services.transport()
                 .serve(
                         RescueRetired.class,
-                        (_, ask) -> Steps.done().thenComposeAsync(_ -> noteLoss(ask.shard()), services.loop()));
+                        (from, ask) ->
+                                Steps.done().thenComposeAsync(_ -> noteLoss(ask.shard(), from), services.loop()));
     }
 
-    /**
-     * The consent ends once all the node's replicas serve, so that it can't cover a later loss.
-     *
-     * @param expectsNoMore whether the node knows that it should have no replicas but those that it has
-     */
-    CompletableFuture<?> check(boolean expectsNoMore) {
-        Disk disk = services.machine().data();
-        return services.loop().blocking(() -> disk.exists(CONSENT)).thenCompose(consents -> {
-            if (!consents) {
-                return Steps.done();
-            }
-            Collection<ReplicaKeeper> all = keepers.values();
-            if ((expectsNoMore || !all.isEmpty()) && all.stream().allMatch(ForcedReconfiguration::serves)) {
-                return services.loop().blocking(() -> {
-                    disk.delete(CONSENT);
-                    return Done.DONE;
-                });
-            }
-            return Futures.each(List.copyOf(all), this::revive).thenApply(_ -> Done.DONE);
-        });
-    }
-
-    private static boolean serves(ReplicaKeeper keeper) {
-        ReplicaInstance instance = keeper.instance();
-        RaftMember member = keeper.member();
-        return instance != null && member != null && instance.hasCaughtUp() && member.leaderSilenceMs() < TIMEOUT_MS;
+    /** One call at a time. */
+    CompletableFuture<?> check() {
+        return consent.look().thenCompose(_ -> Futures.each(List.copyOf(keepers.values()), this::revive));
     }
 
     private Remains answer(Ask ask) {
@@ -116,7 +97,10 @@ final class ForcedReconfiguration {
         return Remains.of(member);
     }
 
-    private CompletableFuture<Done> noteLoss(ShardId shard) {
+    private CompletableFuture<Done> noteLoss(ShardId shard, int survivor) {
+        if (survivor != services.self()) {
+            consent.useUp(shard);
+        }
         return services.loop().blocking(() -> {
             if (!new RetiredLogs(services.machine().data(), shard).paths().isEmpty()) {
                 services.mends().add(shard, MendHistory.LOST_DISKS, "it goes on without this node's retired log");
@@ -125,50 +109,68 @@ final class ForcedReconfiguration {
         });
     }
 
-    /** Every voter's node must answer: one that is away may have its log, and more in it. */
     private CompletableFuture<Done> revive(ReplicaKeeper keeper) {
         RaftMember member = keeper.member();
-        if (member == null || !member.status().voterNodes().contains(services.self())) {
+        if (!consent.holdsFor(keeper.shard)
+                || member == null
+                || !member.status().voterNodes().contains(services.self())) {
             return Steps.done();
         }
-        return services.loop()
-                .adopt(Futures.each(
-                        member.status().voterNodes(),
-                        node -> services.transport().call(node, new Ask(keeper.shard), TIMEOUT_MS)))
-                .thenCompose(all -> decide(member, all))
-                .handle((_, failure) -> {
-                    if (failure != null) {
-                        LOG.warn(
-                                "{} can go on without lost disks only once all its nodes answer: {}",
-                                keeper.shard,
-                                Refusal.of(failure).getMessage());
+        return Futures.each(member.status().voterNodes(), node -> ask(node, keeper.shard))
+                .thenCompose(answers -> {
+                    List<Remains> heard =
+                            answers.stream().flatMap(Optional::stream).toList();
+                    List<MemberId> present = heard.stream().map(Remains::member).toList();
+                    present.forEach(log -> consent.noteAnswer(keeper.shard, log));
+                    if (member.log().voters().isQuorum(present::contains)) {
+                        consent.useUp(keeper.shard);
                     }
-                    return Done.DONE;
+                    // A node that is away may have its log, and more in it.
+                    return heard.size() == answers.size() ? decide(member, heard) : Steps.done();
                 });
     }
 
-    private CompletableFuture<?> decide(RaftMember member, List<Remains> all) {
+    private CompletableFuture<Optional<Remains>> ask(int node, ShardId shard) {
+        return services.loop()
+                .adopt(services.transport().call(node, new Ask(shard), TIMEOUT_MS))
+                .thenApply(Optional::of)
+                .exceptionally(failure -> {
+                    LOG.warn(
+                            "{} can go on without lost disks only once all its nodes answer: {}",
+                            shard,
+                            Refusal.of(failure).getMessage());
+                    return Optional.empty();
+                });
+    }
+
+    private CompletableFuture<Done> decide(RaftMember member, List<Remains> all) {
         List<MemberId> present = all.stream().map(Remains::member).toList();
         Remains best = all.stream().min(BEST_FIRST).orElseThrow();
-        if (!best.equals(Remains.of(member)) || member.log().voters().isQuorum(present::contains)) {
+        if (!mayGoOnFrom(best, member)) {
             return Steps.done();
         }
         // First, since a replica drops its retired logs once it serves.
         RescueRetired rescue = new RescueRetired(member.shard(), best.lastIndex(), best.lastTerm());
         return services.loop()
                 .adopt(Futures.each(present, each -> services.transport().call(each.node(), rescue, RESCUE_TIMEOUT_MS)))
-                .thenRun(() -> {
-                    if (best.equals(Remains.of(member))) {
+                .thenApply(_ -> {
+                    if (mayGoOnFrom(best, member)) {
                         impose(
                                 member,
                                 present,
                                 all.stream().mapToLong(Remains::term).max().orElseThrow());
                     }
+                    return Done.DONE;
                 });
+    }
+
+    private boolean mayGoOnFrom(Remains best, RaftMember member) {
+        return consent.holdsFor(member.shard()) && best.equals(Remains.of(member));
     }
 
     private void impose(RaftMember member, List<MemberId> present, long latestTerm) {
         long lastIndex = member.log().lastIndex();
+        consent.useUp(member.shard());
         member.impose(present, latestTerm);
         services.mends()
                 .add(

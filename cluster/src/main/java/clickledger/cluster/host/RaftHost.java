@@ -76,12 +76,12 @@ public final class RaftHost implements ReplicaHost {
     private volatile boolean knowsItsReplicas;
     private boolean closed;
 
-    private RaftHost(HostServices services, Function<ShardId, Replica.Factory> factories) {
+    private RaftHost(HostServices services, Function<ShardId, Replica.Factory> factories, LostDisksConsent consent) {
         this.services = services;
         this.factories = factories;
         loop = services.loop();
         spread = new LeaderSpread(services);
-        revival = new ForcedReconfiguration(services, keepers, this::keepLostReplica);
+        revival = new ForcedReconfiguration(services, keepers, consent, this::keepLostReplica);
     }
 
     /**
@@ -100,6 +100,7 @@ public final class RaftHost implements ReplicaHost {
             CompletableFuture<List<ShardId>> assigned,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
+        LostDisksConsent consent = new LostDisksConsent(machine);
         DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
         DiskSpace space = new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE));
         MendHistory mends = new MendHistory(machine);
@@ -143,7 +144,7 @@ public final class RaftHost implements ReplicaHost {
                         new HashMap<>()),
                 new HashMap<>());
         services.space().measure();
-        RaftHost host = new RaftHost(services, factories);
+        RaftHost host = new RaftHost(services, factories, consent);
         host.serve();
         machine.loop().execute(() -> host.begin(assigned));
         return host;
@@ -283,7 +284,7 @@ public final class RaftHost implements ReplicaHost {
         every(1000, this::divideMemory);
         every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
-        afterEach(2000, () -> revival.check(knowsItsReplicas && mayVoteIn.isEmpty()));
+        afterEach(2000, revival::check);
         every(200, () -> services.incidents().setColdDiskHangs(ColdCalls.isHanging()));
     }
 

@@ -10,13 +10,17 @@ import java.io.IOException;
 
 /**
  * How far each proven log has come since the machine booted. No image of the machine has these marks, so a log that covers its
- * own has forgotten nothing. Safe for any thread.
+ * own, and was last written here, has forgotten nothing. Safe for any thread.
  */
 final class BootMarks implements Closeable {
     private final MarkFile file;
 
+    /** The run that each log last began here. A kill can come between that run's first sync and its first mark. */
+    private final MarkFile runs;
+
     BootMarks(Disk boot) throws IOException {
         file = new MarkFile(boot, "boot.marks");
+        runs = new MarkFile(boot, "boot.runs");
     }
 
     /** For an incarnation that has just been drawn, and so has promised nothing. */
@@ -24,12 +28,22 @@ final class BootMarks implements Closeable {
         write(shard, log, Mark.NONE);
     }
 
-    /** Says whether the log is proven. If it is not, its mark ends: a later copy of it would lack what it promises from now on. */
-    boolean admit(ShardId shard, RecoveredLog log) throws IOException {
+    /**
+     * Says whether the log is proven. If it is not, its mark ends: a later copy of it would lack what it promises from now on.
+     *
+     * @param nextRun the one that is about to write to it
+     */
+    boolean admit(ShardId shard, RecoveredLog log, long nextRun) throws IOException {
         MarkFile.Key key = key(shard, log.self());
-        boolean proven = file.notes(shard).stream()
-                .anyMatch(note -> note.key().equals(key) && log.runs().covers(note.mark()));
-        write(shard, log.self(), proven ? log.runs().mark() : Mark.UNREACHABLE);
+        Mark end = log.runs().mark();
+        // A run on another host has moved no mark here, so every copy from its time covers this one.
+        boolean endsHere =
+                end.run() == file.get(key).run() || end.run() == runs.get(key).run();
+        boolean proven = endsHere
+                && file.notes(shard).stream()
+                        .anyMatch(note -> note.key().equals(key) && log.runs().covers(note.mark()));
+        write(shard, log.self(), proven ? end : Mark.UNREACHABLE);
+        runs.write(new MarkFile.Note(key, new Mark(nextRun, end.count()), false));
         return proven;
     }
 
@@ -39,7 +53,9 @@ final class BootMarks implements Closeable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (runs) {
+            file.close();
+        }
     }
 
     private static MarkFile.Key key(ShardId shard, MemberId log) {

@@ -47,6 +47,7 @@ public final class DiskIdentity {
     private final DiskLabel label;
     private final MarkFile marks;
     private final MarkFile peerMarks;
+    private final BootLease lease;
     private final BootMarks bootMarks;
     private final Founding founding;
     private final Vouching vouching;
@@ -69,6 +70,7 @@ public final class DiskIdentity {
         label = DiskLabel.readOrCreate(config, machine.data(), newDiskId);
         marks = new MarkFile(machine.config(), MarkFile.OWN);
         peerMarks = new MarkFile(machine.config(), MarkFile.PEERS);
+        lease = new BootLease(machine);
         bootMarks = new BootMarks(machine.boot());
         if (label.diskId() == newDiskId) {
             // Now and not when it founds, since an image of the blank disk would found with the same id again.
@@ -261,6 +263,7 @@ public final class DiskIdentity {
                         if (sync) {
                             marks.sync();
                             peerMarks.sync();
+                            lease.renewIfDue();
                         }
                     })
                     .exceptionally(failure -> warn("save the marks", failure));

@@ -30,7 +30,7 @@ final class OpenLog implements PhysicalLog.MarkStore {
         this.stored = stored;
         this.vouching = vouching;
         self = opened.log().self();
-        run = DiskIdentity.randomId(machine);
+        run = opened.run();
         log = new PhysicalLog(opened.log(), opened.proven(), run, machine.loop(), this, layout);
     }
 

@@ -56,9 +56,10 @@ final class ReplicaLogs {
 
     CompletableFuture<RaftLog> open(Base checkpoint) {
         long newIncarnation = DiskIdentity.randomId(machine);
+        long run = DiskIdentity.randomId(machine);
         return inTurn(() -> closeCurrent()
                 .thenCompose(_ -> bringBackMissed(checkpoint))
-                .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation, isStuck)))
+                .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation, run, isStuck)))
                 .thenApply(recovered -> {
                     OpenLog opened = new OpenLog(stored, recovered, vouching, machine, layout);
                     current = opened;

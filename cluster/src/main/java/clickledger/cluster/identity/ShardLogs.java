@@ -31,7 +31,7 @@ record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, Shard
     private static final int NOBODY = 0;
 
     /** @param proven whether the log is known to have forgotten nothing */
-    record Opened(RecoveredLog log, boolean proven) {}
+    record Opened(RecoveredLog log, boolean proven, long run) {}
 
     /** Whether it has a log, or had one and has not deleted it and the replica's files. */
     boolean isExpected() throws IOException {
@@ -51,9 +51,10 @@ record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, Shard
      * Gives a log that is sound, believed, durable and marked.
      *
      * @param newIncarnation for the case that there is none
+     * @param run the one that will write to it
      * @param isStuck whether the newcomer has waited in vain. Otherwise one that a leader has taken up stays, since it may be a voter by now
      */
-    Opened open(Base checkpoint, long newIncarnation, boolean isStuck) throws IOException {
+    Opened open(Base checkpoint, long newIncarnation, long run, boolean isStuck) throws IOException {
         RecoveredLog log = believeOrRetire(checkpoint, nextRetiredPath());
         boolean stays = log != null && (log.namesSelf() || (log.hasBeenLed() && !isStuck));
         Optional<String> voter = stays ? Optional.empty() : findRetiredVoter(checkpoint);
@@ -83,7 +84,7 @@ record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, Shard
         log.sync();
         mark(log.self(), log.runs().mark());
         marks.sync();
-        return new Opened(log, bootMarks.admit(shard, log));
+        return new Opened(log, bootMarks.admit(shard, log, run), run);
     }
 
     List<Long> undeletedIncarnations() {

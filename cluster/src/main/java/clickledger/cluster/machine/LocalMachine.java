@@ -4,6 +4,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Request;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -86,6 +87,17 @@ public final class LocalMachine implements Machine, AutoCloseable {
     @Override
     public InstantSource wallClock() {
         return wallClock;
+    }
+
+    @Override
+    public long uptimeMs() throws IOException {
+        return Uptime.ofMachineMs();
+    }
+
+    @Override
+    public boolean isSinceLaunch(long writtenAtMs) throws IOException {
+        long ageMs = System.currentTimeMillis() - writtenAtMs;
+        return ageMs >= 0 && ageMs <= Uptime.ofProcessMs() + Uptime.ERROR_MS;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package clickledger.cluster.machine;
 
 import clickledger.core.io.DamagedFileException;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -45,6 +46,14 @@ public interface Machine {
     }
 
     InstantSource wallClock();
+
+    /** The time since the machine booted. Unlike the loop's, it can be compared between processes. */
+    long uptimeMs() throws IOException;
+
+    /** Whether a file's {@link Disk#writtenAtMs time} is known to lie between the launch of this process and now. */
+    default boolean isSinceLaunch(long writtenAtMs) throws IOException {
+        return false;
+    }
 
     /** Whether any list of blank disks may found the cluster, as on a simulated machine, which has no operator. */
     default boolean foundsUnasked() {

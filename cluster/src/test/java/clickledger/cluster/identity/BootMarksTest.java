@@ -69,6 +69,50 @@ class BootMarksTest {
     }
 
     @Test
+    void aMarkProvesNoLogThatWasLastWrittenOnAnotherHost() {
+        SimulatedDisk firstHost = b.boot;
+        b.cutPower();
+        b.start().open().append();
+        b.boot = firstHost;
+
+        assertThat(b.restart()).isEqualTo(voter);
+        assertThat(b.log.isProven()).isFalse();
+    }
+
+    @Test
+    void aKillBetweenARunsFirstSyncAndItsMarkCostsNoProof() throws IOException {
+        b.restart();
+        byte[] unmoved = b.boot.peek("boot.marks");
+        b.append().kill();
+        b.boot.replace("boot.marks", unmoved);
+
+        for (int starts = 0; starts < 2; starts++) {
+            b.restart();
+            assertThat(b.log.isProven()).isTrue();
+        }
+    }
+
+    @Test
+    void aStopOfFiveMinutesCountsAsAReboot() {
+        for (int stops = 0; stops < 2; stops++) {
+            rig.uptimeMs += 4 * 60_000;
+            b.restart();
+            assertThat(b.log.isProven()).isTrue();
+        }
+
+        rig.uptimeMs += 5 * 60_000;
+        b.start().restart();
+        assertThat(b.log.isProven()).isFalse();
+    }
+
+    @Test
+    void marksOfAReleaseThatKeptNoLeaseProveNothing() throws IOException {
+        b.boot.delete("lease");
+        b.restart();
+        assertThat(b.log.isProven()).isFalse();
+    }
+
+    @Test
     void aNewIncarnationIsProvenUntilTheNextReboot() {
         b.data.empty();
         MemberId newcomer = b.restart();

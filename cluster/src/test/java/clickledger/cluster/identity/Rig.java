@@ -59,6 +59,7 @@ public final class Rig {
     private final Set<List<Integer>> cutLinks = new HashSet<>();
 
     boolean needsConsent;
+    long uptimeMs;
 
     public Rig(long seed) {
         this(
@@ -105,6 +106,7 @@ public final class Rig {
 
     public void runFor(long durationMs) {
         for (long ms = 0; ms < durationMs; ms++) {
+            uptimeMs++;
             nodes.forEach(Node::turn);
         }
     }
@@ -317,6 +319,11 @@ public final class Rig {
         @Override
         public InstantSource wallClock() {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long uptimeMs() {
+            return uptimeMs;
         }
 
         @Override

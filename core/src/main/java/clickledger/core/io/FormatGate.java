@@ -10,6 +10,8 @@ public enum FormatGate {
     TESTIMONY(3),
     /** A log's files have a trailer in each sector, and are written over once they are trimmed. */
     RECYCLED_LOGS(3),
+    /** An operator's word names the run of the node that it is for. */
+    WORD_FOR_ONE_RUN(4),
 
     // A replica's life
     /** The requests about rows that are set aside. */

@@ -4,7 +4,7 @@ import clickledger.server.admin.BackupRoutes;
 import clickledger.server.admin.ClockRoutes;
 import clickledger.server.admin.FoundingRoutes;
 import clickledger.server.admin.NodeRoutes;
-import clickledger.server.admin.TrustRoute;
+import clickledger.server.admin.TrustRoutes;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.admin.health.ClusterRoutes;
@@ -152,7 +152,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new FoundingRoutes(node).routes());
         routes.addAll(new ClockRoutes(node).routes());
         routes.addAll(new SetAsideRoutes(node).routes());
-        routes.add(new TrustRoute(node).route());
+        routes.addAll(new TrustRoutes(node).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(new NodeRoutes(node).routes());
         routes.addAll(new UpgradeRoutes(node).routes());

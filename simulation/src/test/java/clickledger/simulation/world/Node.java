@@ -164,11 +164,35 @@ public final class Node {
         boot = emptyBootFolder();
     }
 
+    /** Stops the program, and takes the disks to another host. Gives what takes them back to this one, which doesn't reboot. */
+    public Runnable moveToAnotherHost() {
+        kill();
+        trace("moves to another host");
+        SimulatedDisk left = boot;
+        boot = emptyBootFolder();
+        return () -> {
+            kill();
+            trace("moves back");
+            boot = left;
+        };
+    }
+
     /** An operator's word that its disk is no old copy, for the shards that wait for one. It must be running. */
     public void trust() {
+        delayedWord().run();
+    }
+
+    /** The same, but it arrives only when the result is run. */
+    public Runnable delayedWord() {
         trace("is trusted");
         wasTrusted = true;
-        var _ = receive(running -> running.transport().dispatch(id, new Doubts.Word()));
+        CompletableFuture<Doubts.Word> word = receive(
+                        running -> running.transport().dispatch(id, new Doubts.ReadRun()))
+                .thenApply(run -> new Doubts.Word(((Doubts.Run) run).id()));
+        return () -> {
+            var _ = word.thenCompose(
+                    given -> receive(running -> running.transport().dispatch(id, given)));
+        };
     }
 
     public boolean wasTrusted() {

@@ -163,6 +163,12 @@ final class Program implements Machine {
         return () -> Instant.ofEpochMilli(world.wallClockMs() + node.skewMs());
     }
 
+    /** It takes no part in the skipping of days, or each skip would count as a long stop. */
+    @Override
+    public long uptimeMs() {
+        return scheduler.nowMs();
+    }
+
     @Override
     public boolean foundsUnasked() {
         return true;

@@ -123,7 +123,7 @@ public record Survey(Progress progress, Details details) {
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
         var certificates = fromNodes(node, ids, new CertificateWatch.Read());
-        var doubts = fromEach(ids, id -> Doubts.ask(node.shards(), id, new Doubts.Read(), TIMEOUT_MS));
+        var doubts = fromEach(ids, id -> Doubts.read(node.shards(), id, TIMEOUT_MS));
         var setAside = fromEach(ids, id -> SetAsideRoutes.ask(node, id, new SetAside.Read(), TIMEOUT_MS));
         var backups = fromNodes(
                 node,

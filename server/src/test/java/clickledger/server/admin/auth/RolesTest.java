@@ -79,6 +79,7 @@ class RolesTest {
             POST /v1/set-aside/discard: operator
             GET /v1/founding: operator
             POST /v1/founding: operator
+            GET /v1/nodes/{node}/trust: operator
             POST /v1/nodes/{node}/trust: operator
             GET /v1/health: operator
             GET /v1/upgrade: operator
