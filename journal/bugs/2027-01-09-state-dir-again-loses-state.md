@@ -1,4 +1,4 @@
-# Setting `state.dir` a second time loses the roster and the founding (open)
+# Setting `state.dir` a second time loses the roster and the founding
 
 **Found by** the independent check of the disks and the operator's tools, from a lead of the check of the upgrade.
 
@@ -19,6 +19,7 @@ No click is lost, and the files are still in the configuration folders. By the c
 **Cause.** Moving the files leaves the folder `taken-over/`. `StateFolder.takeOver` skips each file that has a receipt for its content, even if the state folder lacks it.
 So only the files that have changed since the first time are copied. `Founding` then writes an empty `first.disks`.
 
-**Suggested fix,** not tried. Discard the receipts when the data folder's note shows that the state was last in the configuration folder.
+**Fix.** If a node of this cluster has run from the configuration folder, a file that the state folder lacks is taken over whatever the receipts say.
+Discarding the receipts when the data folder's note changes would not help a node that has already started so, since its note is up to date. This brings its roster back. For the founding, delete the state folder's `first.disks` too.
 
-**Test.** `known-issues/operator/state_dir_again_loses_state.py`, in the resources of the system tests.
+**Test.** `StateFolderTest.whatWasMovedBackIsTakenOverAgain`.

@@ -120,7 +120,7 @@ final class TokenUsers {
                 shards,
                 List::of,
                 new TokenCache.Config(
-                        machine.config(),
+                        machine,
                         Secrets.sha256(ADMIN_SECRET),
                         false,
                         () -> new ClockStatus(scheduler.nowMs(), scheduler.nowMs(), false, 0)),

@@ -155,7 +155,7 @@ public final class Node implements AutoCloseable {
                 tls == null ? null : tls.forClients(),
                 services,
                 new TokenCache.Config(
-                        config.stateDir(),
+                        machine,
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED,
                         peers.clock()::status),

@@ -38,6 +38,7 @@ public final class NodeFiles {
             "progress.marks.0.2.0",
             "peers.marks",
             SEEN_OPERATORS,
+            "seen-by-run",
             "seen-cut-off");
 
     /** The folder of a node that joins later comes with its own. */

@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.Sha256;
+import clickledger.server.admin.auth.SeenTokens;
 import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +54,7 @@ final class StateFolder {
 
     /** Makes it hold the node's latest state, and no other cluster's. The data folder must be locked too. */
     static void enter(NodeConfig config) throws IOException {
-        requireNoneLeftBehind(config);
+        followMove(config);
         if (config.keepsStateApart()) {
             takeOver(config);
         }
@@ -65,6 +69,9 @@ final class StateFolder {
         Path receipts = config.stateDir().resolve(RECEIPTS);
         byte[] machine =
                 (config.spec().clusterId() + " " + config.nodeId() + " " + config.generation() + "\n").getBytes(UTF_8);
+        // Files that were moved back into the configuration may have left their receipts here.
+        boolean hasRunThere = NodeFiles.clusterOf(config.configDir())
+                .equals(Optional.of(config.spec().clusterId()));
         for (String name : NodeFiles.all()) {
             Path given = config.configDir().resolve(name);
             if (Files.notExists(given)) {
@@ -72,27 +79,38 @@ final class StateFolder {
             }
             byte[] content = Files.readAllBytes(given);
             Path receipt = receipts.resolve(name + "-" + Sha256.hex(List.of(machine, content)));
-            if (Files.notExists(receipt)) {
+            Path taken = config.stateDir().resolve(name);
+            if (Files.notExists(receipt) || (hasRunThere && Files.notExists(taken))) {
                 // A token may have been revoked since the configuration was last written. Empty files vouch for none.
-                Durable.replace(
-                        config.stateDir().resolve(name), NodeFiles.vouchesForTokens(name) ? new byte[0] : content);
+                Durable.replace(taken, NodeFiles.vouchesForTokens(name) ? new byte[0] : content);
                 Durable.createDirectories(receipts);
                 Durable.replace(receipt, new byte[0]);
             }
         }
     }
 
-    private static void requireNoneLeftBehind(NodeConfig config) throws IOException {
+    /** Refuses to leave the state behind in another folder. */
+    private static void followMove(NodeConfig config) throws IOException {
         Path note = config.dataDir().resolve(NOTE);
         String last = Files.exists(note) ? new String(Files.readAllBytes(note), UTF_8) : "";
         String now = config.keepsStateApart() ? config.stateDir().toString() : "";
-        if (last.equals(now)) {
-            return;
-        }
         Path former = Path.of(last.replace('\0', '_'));
-        if (!last.isEmpty() && NodeFiles.isClaimed(former) && !Files.isSameFile(former, config.stateDir())) {
+        boolean isInFormer = !last.isEmpty() && NodeFiles.isClaimed(former);
+        if (isInFormer && !Files.isSameFile(former, config.stateDir())) {
             throw new ConfigException("this node's state is still in " + former + "; move all of it to "
                     + config.stateDir() + ", or delete it if it has been copied there");
+        }
+        // The state was moved or lost, and what is here may be from before it. A blank disk has yet to be founded with
+        // a token.
+        if (!last.isEmpty()
+                && !isInFormer
+                && DiskLabel.read(new LocalDisk(config.dataDir()))
+                        .filter(DiskLabel::blank)
+                        .isEmpty()) {
+            SeenTokens.forget(new LocalDisk(config.stateDir()));
+        }
+        if (last.equals(now)) {
+            return;
         }
         try {
             Durable.replace(note, now.getBytes(UTF_8));

@@ -3,6 +3,7 @@ package clickledger.server.http;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
@@ -103,13 +104,24 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     limits,
                     new NodeServices(
                             spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
-                    new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false, () -> clock),
+                    tokenConfig(configDir, ADMIN, false),
                     tokens -> tokens,
                     moreRoutes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).until(api::knowsTokens);
+    }
+
+    /** For a new run of a node whose boot folder is {@code boot} in that one. */
+    public TokenCache.Config tokenConfig(Path folder, String adminToken, boolean adminRevoked) {
+        return new TokenCache.Config(
+                new LocalDisk(folder),
+                new LocalDisk(folder.resolve("boot")),
+                System.nanoTime(),
+                Secrets.sha256(adminToken),
+                adminRevoked,
+                () -> clock);
     }
 
     public static Peers.NodeView node(int id, Peers.State state, boolean leading) {

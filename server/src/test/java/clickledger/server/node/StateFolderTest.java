@@ -8,9 +8,12 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +111,46 @@ class StateFolderTest {
         }
 
         start(Files.move(state, home.resolve("moved")));
+    }
+
+    @Test
+    void theOldNotesInTheConfigurationVouchForNoTokenOnceTheStateIsLost() throws IOException {
+        start(config);
+        Files.writeString(config.resolve("seen-tokens"), "earlier");
+        start(state);
+        Files.move(state, home.resolve("lost"));
+
+        start(config);
+
+        assertThat(config.resolve("seen-tokens")).isEmptyFile();
+    }
+
+    @Test
+    void aNodeThatHasLostItsStatePassesForAFounderOnlyWithABlankDisk() throws IOException {
+        start(state);
+        for (boolean blank : List.of(true, false)) {
+            new DiskLabel(cluster.spec().clusterId(), 1, 7, blank).write(new LocalDisk(home.resolve("data")));
+            Files.move(state, home.resolve("lost-" + blank));
+
+            start(state);
+
+            assertThat(Files.notExists(state.resolve("seen-tokens"))).isEqualTo(blank);
+        }
+    }
+
+    @Test
+    void whatWasMovedBackIsTakenOverAgain() throws IOException {
+        start(config);
+        Files.writeString(config.resolve("roster"), "unchanged");
+        start(state);
+        for (String name : List.of("roster", "owner")) {
+            Files.move(state.resolve(name), config.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        }
+        start(config);
+
+        start(state);
+
+        assertThat(state.resolve("roster")).hasContent("unchanged");
     }
 
     @Test

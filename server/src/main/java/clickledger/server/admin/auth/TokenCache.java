@@ -1,7 +1,7 @@
 package clickledger.server.admin.auth;
 
 import clickledger.cluster.machine.Disk;
-import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.Machine;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
 import clickledger.cluster.net.ReplicaReport;
@@ -22,11 +22,9 @@ import clickledger.server.http.Caller;
 import clickledger.server.http.Problem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * This node's copy of the token table, so that no request waits for the control shard. The node that changes a token
  * tells the others at once, and each also asks every few seconds. The admin token comes from the configuration, and
- * so works without a quorum on a node that has ever seen the table, which holds only its revocation.
+ * so works without a quorum on a node that has seen the table since it booted, which holds only its revocation.
  */
 public final class TokenCache implements Authenticator, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenCache.class);
@@ -55,7 +53,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private final ByteBuffer adminHash;
     private final Worker worker;
     private final Supplier<List<NodeView>> nodes;
-    private final boolean neverSeen;
+    private final boolean adminMayDiagnose;
     private final AtomicInteger replicaTurn = new AtomicInteger();
     private volatile TokenCopy copy;
     private volatile CompletableFuture<Done> paging = CompletableFuture.completedFuture(Done.DONE);
@@ -69,11 +67,18 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     /**
      * What it takes from its node.
      *
+     * @param run random
      * @param adminRevoked by the setting {@code admin.token}, which the node passes on to the whole cluster
      */
-    public record Config(Disk folder, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
-        public Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
-            this(new LocalDisk(directory), adminTokenSha256, adminRevoked, clock);
+    public record Config(
+            Disk folder,
+            Disk boot,
+            long run,
+            byte[] adminTokenSha256,
+            boolean adminRevoked,
+            Supplier<ClockStatus> clock) {
+        public Config(Machine machine, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
+            this(machine.config(), machine.boot(), machine.random().nextLong(), adminTokenSha256, adminRevoked, clock);
         }
     }
 
@@ -105,13 +110,12 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         this.shards = shards;
         this.config = config;
         adminHash = ByteBuffer.wrap(config.adminTokenSha256().clone());
-        Optional<SeenTokens> saved = SeenTokens.read(config.folder());
-        neverSeen = saved.isEmpty();
-        SeenTokens seen = saved.orElse(SeenTokens.UNKNOWN);
-        operatorsAtStart = SeenOperators.read(config.folder(), seen);
-        file = new SeenTokensFile(config.folder(), worker, seen, operatorsAtStart);
-        copy = new TokenCopy(seen.version());
-        admin = seen.admin();
+        RecalledTokens recalled = RecalledTokens.read(config.folder(), config.boot(), adminSha256());
+        adminMayDiagnose = recalled.adminMayDiagnose();
+        operatorsAtStart = recalled.operators();
+        file = new SeenTokensFile(config.folder(), config.boot(), worker, recalled.seen(), operatorsAtStart);
+        copy = new TokenCopy(recalled.believedFrom());
+        admin = recalled.admin();
     }
 
     /** Starts to follow the control shard. */
@@ -244,7 +248,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return byBoth;
     }
 
-    /** A founder has no file yet, and must say why there is no quorum. A node that lost the file looks the same. */
+    /** Without a quorum, it goes by the {@link RecalledTokens}. */
     @Override
     public @Nullable Caller identifyToDiagnose(String token) {
         byte[] hash = Secrets.sha256(token);
@@ -253,7 +257,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         if (!known.isLoaded() && operator != null && !known.revokedNames.containsKey(ByteBuffer.wrap(hash))) {
             return new Caller(operator, Role.OPERATOR, List.of());
         }
-        boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
+        boolean inDoubt = adminMayDiagnose && admin == Admin.UNKNOWN && !config.adminRevoked();
         return inDoubt && adminHash.equals(ByteBuffer.wrap(hash)) ? ADMIN_CALLER : lookUp(token);
     }
 
@@ -332,10 +336,17 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         if (!to.apply(asked, changes)) {
             return false;
         }
+        boolean adminIsRevoked = to.revokedNames.containsKey(adminHash);
         if (to.isLoaded() || (!changes.more() && (fromLeader || to.place().version() >= to.believedFrom))) {
-            admin = to.revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
+            admin = adminIsRevoked ? Admin.REVOKED : Admin.VALID;
             to.markLoaded();
-            file.keep(new SeenTokens(to.place().version(), admin), to.operators);
+            long version = to.place().version();
+            file.keep(
+                    new SeenTokens(version, admin),
+                    new SeenByRun(config.run(), version, List.copyOf(to.revokedAdmins)),
+                    to.operators);
+        } else if (adminIsRevoked) {
+            admin = Admin.REVOKED;
         }
         return true;
     }

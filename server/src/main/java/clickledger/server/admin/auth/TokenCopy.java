@@ -5,6 +5,7 @@ import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.Caller;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class TokenCopy {
 
     /** The names of those that never expire, by the hashes of their tokens. Used by the worker alone. */
     final SortedMap<String, String> operators = new TreeMap<>();
+
+    /** Their hashes. Used by the worker alone. */
+    final List<String> revokedAdmins = new ArrayList<>();
 
     /** A replica that is no leader is believed from this version on. */
     final long believedFrom;
@@ -117,6 +121,9 @@ final class TokenCopy {
             }
         } else {
             revokedNames.put(hash, token.name());
+            if (token.name().equals(Token.ADMIN)) {
+                revokedAdmins.add(token.sha256());
+            }
             callers.remove(hash);
             operators.remove(token.sha256());
         }

@@ -21,6 +21,7 @@ import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -51,6 +52,7 @@ class TokenCacheTest {
 
     private final FakeCluster shards = new FakeCluster();
     private TokenCache cache;
+    private String adminToken = FakeCluster.ADMIN;
 
     @TempDir
     Path configDir;
@@ -62,10 +64,7 @@ class TokenCacheTest {
     }
 
     private TokenCache open(boolean adminRevoked) throws IOException {
-        return new TokenCache(
-                shards,
-                List::of,
-                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked, () -> shards.clock));
+        return new TokenCache(shards, List::of, shards.tokenConfig(configDir, adminToken, adminRevoked));
     }
 
     /** A worker whose time passes only when the test says so. The test polls. */
@@ -103,11 +102,7 @@ class TokenCacheTest {
         List<NodeView> views = IntStream.of(nodes)
                 .mapToObj(id -> new NodeView(new Member(id, "", "", ""), Peers.State.CATCHING_UP, List.of(control)))
                 .toList();
-        cache = new TokenCache(
-                shards,
-                () -> views,
-                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false, () -> shards.clock),
-                worker);
+        cache = new TokenCache(shards, () -> views, shards.tokenConfig(configDir, adminToken, false), worker);
         leaderHas(token(null));
         cache.refresh().join();
         shards.on(ReadChanges.class, (_, _) -> {
@@ -195,11 +190,7 @@ class TokenCacheTest {
     @Test
     void refreshesShareThePagesOfALargeTable() throws IOException {
         cache.close();
-        cache = new TokenCache(
-                shards,
-                List::of,
-                new TokenCache.Config(configDir, new byte[32], false, () -> shards.clock),
-                new Clocked());
+        cache = new TokenCache(shards, List::of, shards.tokenConfig(configDir, adminToken, false), new Clocked());
         LoneControl control = new LoneControl(FakeCluster.SPEC);
         IntStream.range(0, 22_000).forEach(i -> control.ask(creation("t" + i, "secret " + i)));
         Queue<Runnable> answers = new ArrayDeque<>();
@@ -395,6 +386,8 @@ class TokenCacheTest {
         leaderHas(revokedAdmin(FakeCluster.ADMIN));
         cache.refresh().join();
         Files.delete(configDir.resolve("seen-tokens"));
+        Files.delete(configDir.resolve("seen-by-run"));
+        reboot();
 
         restartInAMinority();
         assertCannotTell(FakeCluster.ADMIN);
@@ -413,6 +406,116 @@ class TokenCacheTest {
 
         assertCannotTell(SECRET);
         assertThat(cache.identify(FakeCluster.ADMIN)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void notesThatArePutBackBringNoRevokedTokenBack(boolean reboots) throws IOException {
+        leaderHas(token(null));
+        cache.refresh().join();
+        copyNotes("", "image");
+        leaderHas(token(null), token(ACT), revokedAdmin(adminToken));
+        cache.refresh().join();
+
+        copyNotes("image", "");
+        if (reboots) {
+            reboot();
+        }
+        restartInAMinority(token(null));
+
+        assertCannotTell(SECRET);
+        if (reboots) {
+            assertCannotTell(adminToken);
+        } else {
+            assertThat(cache.identifyToDiagnose(adminToken)).isNull();
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the refusal to diagnose")
+    void aMachineThatIsPutBackLetsNoRevokedOperatorDiagnose() throws IOException {
+        leaderHas();
+        cache.refresh().join();
+        copyNotes("", "image");
+        leaderHas(revokedAdmin(adminToken));
+        cache.refresh().join();
+
+        copyNotes("image", "");
+        reboot();
+        restartInAMinority();
+
+        assertThat(catchThrowable(() -> cache.identifyToDiagnose(adminToken)))
+                .as("the refusal to diagnose")
+                .isInstanceOf(Problem.class);
+    }
+
+    @Test
+    void anEarlierHostVouchesForNoNotesOfALaterOne() throws IOException {
+        leaderHas(token(null));
+        cache.refresh().join();
+        copyNotes("boot", "first-host");
+        cache.close();
+        cache = open(false);
+        cache.refresh().join();
+
+        copyNotes("first-host", "boot");
+        restartInAMinority(token(null));
+
+        assertCannotTell(SECRET);
+    }
+
+    @Test
+    void afterARebootTheAdminTokenDiagnosesUntilAnyReplicaCallsItRevoked() throws IOException {
+        leaderHas();
+        cache.refresh().join();
+        reboot();
+
+        restartInAMinority();
+        assertCannotTell(adminToken);
+        assertThat(cache.identifyToDiagnose(adminToken)).isNotNull();
+
+        restartInAMinority(revokedAdmin(adminToken));
+        assertThat(cache.identifyToDiagnose(adminToken)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRevocationHoldsForItsOwnAdminTokenAndNoOther(boolean reboots) throws IOException {
+        for (String configured : List.of(FakeCluster.ADMIN, Secrets.create(), FakeCluster.ADMIN)) {
+            leaderHas(revokedAdmin(FakeCluster.ADMIN));
+            cache.refresh().join();
+            adminToken = configured;
+            if (reboots) {
+                reboot();
+            }
+
+            restartInAMinority();
+
+            assertThat(cache.identifyToDiagnose(configured) == null).isEqualTo(configured.equals(FakeCluster.ADMIN));
+        }
+    }
+
+    @Test
+    void aRevocationThatNamesNoAdminTokenLetsNoneIn() throws IOException {
+        new SeenTokens(1, SeenTokens.Admin.REVOKED).write(new LocalDisk(configDir));
+
+        restartInAMinority();
+
+        assertThatThrownBy(() -> cache.identifyToDiagnose(adminToken)).isInstanceOf(Problem.class);
+    }
+
+    private void reboot() throws IOException {
+        new LocalDisk(configDir).delete("boot");
+    }
+
+    private void copyNotes(String from, String to) throws IOException {
+        Disk source = new LocalDisk(configDir.resolve(from));
+        for (String name : source.list("")) {
+            if (name.startsWith("seen-")) {
+                new LocalDisk(configDir.resolve(to))
+                        .replace(name, source.read(name).orElseThrow());
+            }
+        }
     }
 
     @Test
@@ -475,7 +578,10 @@ class TokenCacheTest {
                     return method.invoke(real, arguments);
                 });
         cache = new TokenCache(
-                shards, List::of, new TokenCache.Config(hanging, new byte[32], false, () -> shards.clock));
+                shards,
+                List::of,
+                new TokenCache.Config(
+                        hanging, new LocalDisk(configDir.resolve("boot")), 1, new byte[32], false, () -> shards.clock));
         try {
             leaderHas(token(null));
             CompletableFuture<?> created = cache.refresh();

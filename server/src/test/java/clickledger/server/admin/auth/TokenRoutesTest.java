@@ -212,10 +212,8 @@ class TokenRoutesTest {
     void aNodeThatHasNotHeardOfANewTokenDoesNotCallItWrong(@TempDir Path configDir) throws IOException {
         cluster.nodes =
                 List.of(FakeCluster.node(1, Peers.State.READY, true), FakeCluster.node(2, Peers.State.DOWN, false));
-        try (TokenCache cutOff = new TokenCache(
-                cluster,
-                List::of,
-                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false, () -> cluster.clock))) {
+        try (TokenCache cutOff =
+                new TokenCache(cluster, List::of, cluster.tokenConfig(configDir, FakeCluster.ADMIN, false))) {
             cutOff.refresh().join();
 
             String secret = secretOf("edge", "ingest");
