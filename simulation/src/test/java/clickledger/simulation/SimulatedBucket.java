@@ -70,7 +70,7 @@ record SimulatedBucket(BlobStore objects, Runnable pause, BooleanSupplier fails)
 
     @Override
     public Optional<byte[]> get(String key) throws IOException {
-        return call(() -> objects.get(key));
+        return call(() -> objects.get(key)).map(this::mayFlipBit);
     }
 
     @Override
@@ -80,7 +80,7 @@ record SimulatedBucket(BlobStore objects, Runnable pause, BooleanSupplier fails)
 
     @Override
     public void read(String key, long sizeBytes, OutputStream into) throws IOException {
-        into.write(mayFlipBit(get(key).orElseThrow(() -> new IOException(key + " has gone"))));
+        into.write(get(key).orElseThrow(() -> new IOException(key + " has gone")));
     }
 
     private byte[] mayFlipBit(byte[] sound) {
@@ -103,7 +103,7 @@ record SimulatedBucket(BlobStore objects, Runnable pause, BooleanSupplier fails)
 
     @Override
     public void move(String from, String to) throws IOException {
-        Optional<byte[]> content = get(from);
+        Optional<byte[]> content = call(() -> objects.get(from));
         if (content.isPresent()) {
             put(to, content.get());
         }

@@ -1,6 +1,7 @@
 package clickledger.cluster.backup;
 
 import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.blob.Rereading;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.ScrubProgress;
@@ -58,7 +59,7 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     }
 
     void check(FileRef file) throws IOException {
-        store.download(path(file), file, OutputStream.nullOutputStream());
+        Rereading.untilSound(() -> download(file, OutputStream.nullOutputStream()));
     }
 
     /** The file appears only if the source gives exactly its bytes. */
@@ -67,10 +68,16 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     }
 
     void restore(FileRef file, FileStore into) throws IOException {
-        try (FileStore.Sink sink = into.create(file.name())) {
-            store.download(path(file), file, sink);
-            sink.finish();
-        }
+        Rereading.untilSound(() -> {
+            try (FileStore.Sink sink = into.create(file.name())) {
+                return download(file, sink).finish();
+            }
+        });
+    }
+
+    private <T extends OutputStream> T download(FileRef file, T into) throws IOException {
+        store.download(path(file), file, into);
+        return into;
     }
 
     /** The files that a part names, and none for any other file. */
@@ -78,8 +85,7 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
         if (!CheckpointPart.isPart(file)) {
             return List.of();
         }
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        store.download(path(file), file, content);
+        ByteArrayOutputStream content = Rereading.untilSound(() -> download(file, new ByteArrayOutputStream()));
         return CheckpointPart.namedIn(file.name(), content.toByteArray());
     }
 

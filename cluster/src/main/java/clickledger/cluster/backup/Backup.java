@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -99,7 +100,7 @@ public final class Backup {
     private Result takeAfter(long afterNumber, int keep, boolean recheck) throws IOException {
         prepare(recheck);
         boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
-        folder.makeRoom(keep);
+        Set<String> suspects = folder.makeRoom(keep);
         source.forEach(map.allShards(), shard -> {
             Optional<Checkpoint> existing = checkpoint(shard, 0);
             existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
@@ -115,7 +116,7 @@ public final class Backup {
         scrub(snapshot, hasUnreadFiles);
         // Otherwise only an older snapshot may be fit to restore.
         if (unsealedLoss(snapshot).isEmpty()) {
-            folder.prune(keep, progress);
+            folder.prune(keep, suspects, progress);
         }
         return new Result(
                 name,

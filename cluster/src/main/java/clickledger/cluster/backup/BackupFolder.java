@@ -2,6 +2,7 @@ package clickledger.cluster.backup;
 
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.blob.FolderBlobStore;
+import clickledger.cluster.blob.Rereading;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.files.NamedFile;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
@@ -47,6 +49,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
     private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT = Set.of(
             LOCK,
             HISTORY,
+            KeptNumbers.KEY,
             BackedUpFiles.CANDIDATES,
             BackedUpFiles.SCRUBBED,
             "lost+found",
@@ -140,10 +143,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
     }
 
     private <T> Optional<T> read(String file, Class<T> type) throws IOException {
-        byte[] content = store.get(file).orElse(null);
-        return content == null
-                ? Optional.empty()
-                : Optional.of(Durable.decode(store.describe(file), content, FORMAT, type));
+        return SmallBlob.read(store, file, FORMAT, type);
     }
 
     /** The name of the newest that can be read and isn't damaged. It is empty only if all are known to be damaged. */
@@ -183,11 +183,17 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             store.get(name + ASKED_SUFFIX).ifPresent(digest::update);
-            return HexFormat.of()
-                    .formatHex(digest.digest(store.get(name + SUFFIX).orElseThrow()));
+            return HexFormat.of().formatHex(digest.digest(Rereading.untilSound(() -> checkedBytes(name + SUFFIX))));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private byte[] checkedBytes(String file) throws IOException {
+        byte[] content =
+                store.get(file).orElseThrow(() -> new DamagedFileException(store.describe(file), "it is missing"));
+        Durable.decode(store.describe(file), content, FORMAT, Snapshot.class);
+        return content;
     }
 
     /** Where it keeps a shard's file. */
@@ -206,7 +212,9 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
     /** Ends a backup, whose files must all be there, and returns its name. It fails unless the newest is still the one that the backup began after. */
     String add(Snapshot snapshot, long afterNumber) throws IOException {
         String name = String.format(Locale.ROOT, "%06d", afterNumber + 1);
-        if (newestNumber() != afterNumber || !store.putIfAbsent(name + SUFFIX, Durable.encode(FORMAT, snapshot))) {
+        if (newestNumber() != afterNumber
+                || !store.putIfAbsent(name + SUFFIX, Durable.encode(FORMAT, snapshot))
+                || KeptNumbers.in(store).wasFreed(afterNumber + 1, newestNumber())) {
             throw overtaken();
         }
         SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
@@ -219,25 +227,29 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
 
     /**
      * Prunes before a backup, which a full disk would never let get to its end. A snapshot that can't be read now waits until
-     * there is a new one.
+     * there is a new one. Returns those that seem damaged.
      */
-    void makeRoom(int keep) throws IOException {
-        try {
-            for (String name : snapshots()) {
+    Set<String> makeRoom(int keep) throws IOException {
+        Set<String> suspects = new HashSet<>();
+        for (String name : snapshots()) {
+            try {
                 read(name);
+            } catch (DamagedFileException | UnreadableException _) {
+                suspects.add(name);
             }
-        } catch (DamagedFileException | UnreadableException _) {
-            return;
         }
-        prune(keep, _ -> {});
+        if (suspects.isEmpty()) {
+            prune(keep, suspects, _ -> {});
+        }
+        return suspects;
     }
 
     /**
      * Deletes the snapshots that {@link Pruning} doesn't keep, and then the files that none of the others needs. It holds one
      * snapshot at a time. A damaged one can't be restored, so it goes too, and isn't counted. It deletes nothing unless it can read them all,
-     * and the newest is sound.
+     * the newest is sound, and the damaged ones were {@code suspects} before the backup already.
      */
-    void prune(int keep, Consumer<String> progress) throws IOException {
+    void prune(int keep, Set<String> suspects, Consumer<String> progress) throws IOException {
         List<String> newestFirst = snapshots().reversed();
         long newest = newestFirst.isEmpty() ? 0 : Long.parseLong(newestFirst.getFirst());
         List<Pruning.Taken> later = new ArrayList<>();
@@ -245,9 +257,19 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         List<String> dropped = new ArrayList<>();
         List<String> damaged = new ArrayList<>();
         Map<ShardId, List<NamedFile>> lostToAllLater = new HashMap<>();
+        KeptNumbers before = KeptNumbers.in(store);
         for (String name : newestFirst) {
+            if (before.wasFreed(Long.parseLong(name), newest)) {
+                dropped.addFirst(name);
+                continue;
+            }
             Snapshot snapshot = readToPrune(name, later.isEmpty()).orElse(null);
             if (snapshot == null) {
+                if (!suspects.contains(name)) {
+                    progress.accept("nothing was pruned, since snapshot " + name
+                            + " seems damaged; the next backup reads it again");
+                    return;
+                }
                 damaged.add(name);
                 dropped.addFirst(name);
                 continue;
@@ -270,6 +292,16 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
                 files(shard).allMayBecomeUnneeded();
             }
         }
+        before.replaceBy(
+                new KeptNumbers(newestFirst.stream()
+                        .filter(Predicate.not(dropped::contains))
+                        .map(Long::valueOf)
+                        .toList()),
+                store);
+        delete(dropped, kept, newest);
+    }
+
+    private void delete(List<String> dropped, Map<ShardId, Set<FileRef>> kept, long newest) throws IOException {
         // Oldest first, or a crash could leave one that seems to be the last before a leap.
         for (String name : dropped) {
             // It lists what to delete, also after a crash, and renaming it takes no room.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,14 +37,17 @@ public sealed interface BackupLocation {
 
     /** A prefix of a bucket. Nothing keeps other backups out, and of two at once only one ends well. */
     record Bucket(BucketUrl url) implements BackupLocation {
+        /** A restore may take days, so it waits for the bucket. A backup must not, since it holds the shards' batches. */
+        private static final Duration READERS_PATIENCE = Duration.ofMinutes(10);
+
         @Override
         public BackupFolder open() throws IOException {
-            return new BackupFolder(new S3BlobStore(url));
+            return new BackupFolder(new S3BlobStore(url, READERS_PATIENCE));
         }
 
         @Override
         public <T> T write(Consumer<String> warn, Writing<T> work) throws IOException {
-            try (BackupFolder folder = open()) {
+            try (BackupFolder folder = new BackupFolder(new S3BlobStore(url))) {
                 folder.requireOwn();
                 folder.requireConditionalWrites();
                 return work.into(folder);

@@ -2,6 +2,7 @@ package clickledger.cluster.blob;
 
 import clickledger.cluster.config.BucketUrl;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.io.ByteArrayInputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -33,15 +36,27 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3BlobStore implements BlobStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3BlobStore.class);
     private static final int PART_BYTES = 8 << 20;
+    private static final int READ_BYTES = 1 << 16;
+    private static final Duration CONFLICT_PATIENCE = Duration.ofSeconds(10);
+    private static final int NOT_FOUND = 404;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int SERVER_ERROR = 500;
 
     private final BucketUrl url;
     private final String bucket;
     private final S3Client s3;
+    private final Duration patience;
+    private volatile boolean hasAnswered;
 
     public S3BlobStore(BucketUrl url) throws IOException {
+        this(url, Duration.ZERO);
+    }
+
+    /** It goes on trying each call for so long, but only once the bucket has answered, so that a wrong address fails at once. */
+    public S3BlobStore(BucketUrl url, Duration patience) throws IOException {
+        this.patience = patience;
         this.url = url;
         bucket = url.bucket();
         s3 = S3Clients.open(url);
@@ -64,19 +79,25 @@ public final class S3BlobStore implements BlobStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] content) throws IOException {
-        boolean stored = call(key, () -> {
+        for (Patience conflicts = new Patience(CONFLICT_PATIENCE); ; ) {
             try {
-                s3.putObject(put -> put.bucket(bucket).key(full(key)).ifNoneMatch("*"), RequestBody.fromBytes(content));
+                call(
+                        key,
+                        () -> s3.putObject(
+                                put -> put.bucket(bucket).key(full(key)).ifNoneMatch("*"),
+                                RequestBody.fromBytes(content)));
                 return true;
-            } catch (S3Exception e) {
-                if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == CONFLICT) {
-                    return false;
+            } catch (IOException e) {
+                if (hasStatus(e, PRECONDITION_FAILED)) {
+                    // The SDK may have repeated a try whose answer was lost.
+                    return Arrays.equals(content, get(key).orElse(null));
                 }
-                throw e;
+                if (!hasStatus(e, CONFLICT)) {
+                    throw e;
+                }
+                conflicts.pauseAfter(e);
             }
-        });
-        // The SDK may have repeated a try whose answer was lost.
-        return stored || Arrays.equals(content, get(key).orElse(null));
+        }
     }
 
     @Override
@@ -106,13 +127,35 @@ public final class S3BlobStore implements BlobStore {
 
     @Override
     public void read(String key, long sizeBytes, OutputStream into) throws IOException {
-        try (InputStream content =
-                call(key, () -> s3.getObject(get -> get.bucket(bucket).key(full(key))))) {
-            if (content.transferTo(into) < sizeBytes) {
-                throw new IOException("the download of " + describe(key) + " was cut off");
+        byte[] buffer = new byte[READ_BYTES];
+        long doneBytes = 0;
+        Patience tries = new Patience(patience);
+        while (true) {
+            String range = doneBytes == 0 ? null : "bytes=" + doneBytes + "-";
+            try (InputStream content = call(
+                    key,
+                    () -> s3.getObject(get -> get.bucket(bucket).key(full(key)).range(range)))) {
+                for (int length; (length = readUnlessCut(content, buffer)) >= 0; doneBytes += length) {
+                    into.write(buffer, 0, length);
+                    tries = new Patience(patience);
+                }
+            } catch (SdkException e) {
+                throw failure(key, e);
             }
-        } catch (SdkException e) {
-            throw failure(key, e);
+            if (doneBytes >= sizeBytes) {
+                return;
+            }
+            tries.pauseAfter(new IOException("the download of " + describe(key) + " was cut off"));
+        }
+    }
+
+    /** A download that is reset or stalls ends like one that is closed early. */
+    private static int readUnlessCut(InputStream content, byte[] buffer) {
+        try {
+            return content.read(buffer);
+        } catch (IOException | SdkException e) {
+            LOG.debug("a download has ended", e);
+            return -1;
         }
     }
 
@@ -186,20 +229,39 @@ public final class S3BlobStore implements BlobStore {
     }
 
     private <T> T call(String key, Supplier<T> request) throws IOException {
-        try {
-            return request.get();
-        } catch (SdkException | UncheckedIOException e) {
-            throw failure(key, e);
-        } catch (RejectedExecutionException e) {
-            throw new IOException("cannot use " + describe(key) + ": the connection was closed", e);
+        for (Patience tries = new Patience(hasAnswered ? patience : Duration.ZERO); ; ) {
+            try {
+                T answer = request.get();
+                hasAnswered = true;
+                return answer;
+            } catch (SdkException | UncheckedIOException e) {
+                if (isRefusal(e)) {
+                    throw failure(key, e);
+                }
+                tries.pauseAfter(failure(key, e));
+            } catch (RejectedExecutionException e) {
+                throw new IOException("cannot use " + describe(key) + ": the connection was closed", e);
+            }
         }
+    }
+
+    /** Keys that have expired may be renewed in their file. */
+    private static boolean isRefusal(RuntimeException failure) {
+        return failure instanceof AwsServiceException answer
+                && answer.statusCode() < SERVER_ERROR
+                && !answer.isThrottlingException()
+                && !"ExpiredToken".equals(answer.awsErrorDetails().errorCode());
+    }
+
+    private static boolean hasStatus(IOException failure, int status) {
+        return failure.getCause() instanceof S3Exception answer && answer.statusCode() == status;
     }
 
     private IOException failure(String key, RuntimeException cause) {
         return new IOException("cannot use " + describe(key) + ": " + cause.getMessage(), cause);
     }
 
-    /** Holds one part in memory. An object that fits in one takes a single request. */
+    /** Holds one part in memory. An object that fits in one takes a single request. Some stores want all parts but the last to have one size. */
     private final class Upload extends FileStore.Sink {
         private final String key;
         private final ByteWriter part = new ByteWriter(1 << 16);
@@ -214,10 +276,14 @@ public final class S3BlobStore implements BlobStore {
 
         @Override
         public void write(byte[] bytes, int offset, int length) {
-            if (part.size() >= PART_BYTES) {
-                sendPart();
+            for (int done = 0; done < length; ) {
+                if (part.size() == PART_BYTES) {
+                    sendPart();
+                }
+                int taken = Math.min(length - done, PART_BYTES - part.size());
+                part.write(bytes, offset + done, taken);
+                done += taken;
             }
-            part.write(bytes, offset, length);
             crc.update(bytes, offset, length);
             sizeBytes += length;
         }
@@ -228,13 +294,10 @@ public final class S3BlobStore implements BlobStore {
                 send(() -> s3.putObject(put -> put.bucket(bucket).key(full(key)), body()));
             } else {
                 sendPart();
-                send(() -> s3.completeMultipartUpload(complete -> complete.bucket(bucket)
-                        .key(full(key))
-                        .uploadId(unfinished)
-                        .multipartUpload(all -> all.parts(parts))));
+                complete();
                 unfinished = null;
             }
-            return new FileRef(key.substring(key.lastIndexOf('/') + 1), sizeBytes, (int) crc.getValue());
+            return written();
         }
 
         @Override
@@ -249,6 +312,40 @@ public final class S3BlobStore implements BlobStore {
             } catch (IOException e) {
                 LOG.warn("an unfinished upload is left, since {}", e.getMessage());
             }
+        }
+
+        private void complete() {
+            try {
+                try {
+                    call(
+                            key,
+                            () -> s3.completeMultipartUpload(complete -> complete.bucket(bucket)
+                                    .key(full(key))
+                                    .uploadId(unfinished)
+                                    .multipartUpload(all -> all.parts(parts))));
+                } catch (IOException e) {
+                    // If the SDK has repeated a try whose answer was lost, the upload is gone and the object is there.
+                    if (!hasStatus(e, NOT_FOUND) || !isStored()) {
+                        throw e;
+                    }
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
+        }
+
+        /** Its size would not tell it from a damaged object that it was to replace. */
+        private boolean isStored() throws IOException {
+            try {
+                download(key, written(), OutputStream.nullOutputStream());
+                return true;
+            } catch (DamagedFileException _) {
+                return false;
+            }
+        }
+
+        private FileRef written() {
+            return new FileRef(key.substring(key.lastIndexOf("/") + 1), sizeBytes, (int) crc.getValue());
         }
 
         private void sendPart() {

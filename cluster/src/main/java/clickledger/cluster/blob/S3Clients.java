@@ -2,6 +2,7 @@ package clickledger.cluster.blob;
 
 import clickledger.cluster.config.BucketUrl;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,14 +49,23 @@ final class S3Clients {
             AwsCredentialsProvider provider = switch (url.credentials()) {
                 case null ->
                     AwsCredentialsProviderChain.of(
-                            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+                            EnvironmentVariableCredentialsProvider.create(),
+                            ProfileCredentialsProvider.builder()
+                                    .profileFile(ProfileFile::defaultProfileFile)
+                                    .build());
                 case BucketUrl.ROLE ->
                     AwsCredentialsProviderChain.of(
                             ContainerCredentialsProvider.create(), InstanceProfileCredentialsProvider.create());
-                case String file -> fromFile(Path.of(file));
+                case String file ->
+                    ProfileCredentialsProvider.builder()
+                            .profileFile(() -> read(Path.of(file)))
+                            .profileName("default")
+                            .build();
             };
             provider.resolveCredentials();
             return provider;
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
         } catch (SdkException | IllegalArgumentException e) {
             throw new IOException(
                     "no credentials for " + url + " were found. "
@@ -70,19 +80,17 @@ final class S3Clients {
         }
     }
 
-    private static AwsCredentialsProvider fromFile(Path file) throws IOException {
-        String content;
+    /** It is read for each call, since short-lived keys are renewed in it. */
+    private static ProfileFile read(Path file) {
         try {
-            content = Files.readString(file).replace("\uFEFF", "");
+            return ProfileFile.builder()
+                    .type(ProfileFile.Type.CREDENTIALS)
+                    .content(Files.readString(file).replace("\uFEFF", ""))
+                    .build();
         } catch (IOException e) {
-            throw new IOException("cannot read the credentials in " + file + ": " + e, e);
+            throw new UncheckedIOException("cannot read the credentials in " + file + ": " + e, e);
+        } catch (IllegalArgumentException e) {
+            throw SdkException.create(file + " is not a file of credentials", e);
         }
-        return ProfileCredentialsProvider.builder()
-                .profileFile(ProfileFile.builder()
-                        .type(ProfileFile.Type.CREDENTIALS)
-                        .content(content)
-                        .build())
-                .profileName("default")
-                .build();
     }
 }

@@ -18,14 +18,21 @@ public final class SmallBlob {
         store.put(key, Durable.encode(version, value));
     }
 
-    /** For a record that can be made anew. A damaged one is logged, and counts as missing. */
-    public static <T> Optional<T> readUnlessDamaged(BlobStore store, String key, int version, Class<T> type)
-            throws IOException {
-        try {
+    /** Empty if there is none. */
+    public static <T> Optional<T> read(BlobStore store, String key, int version, Class<T> type) throws IOException {
+        return Rereading.untilSound(() -> {
             byte[] content = store.get(key).orElse(null);
             return content == null
                     ? Optional.empty()
                     : Optional.of(Durable.decode(store.describe(key), content, version, type));
+        });
+    }
+
+    /** For a record that can be made anew. A damaged one is logged, and counts as missing. */
+    public static <T> Optional<T> readUnlessDamaged(BlobStore store, String key, int version, Class<T> type)
+            throws IOException {
+        try {
+            return read(store, key, version, type);
         } catch (DamagedFileException | UnreadableException e) {
             LOG.warn("{}; it counts as missing", e.getMessage());
             return Optional.empty();

@@ -24,6 +24,7 @@ public final class BackupAudit {
         this.disk = disk;
         BackupFolder folder = new BackupFolder(disk);
         needed.add(HISTORY);
+        needed.add(KeptNumbers.KEY);
         if (!folder.snapshots().isEmpty()
                 && !(disk.exists(HISTORY) && folder.history().equals(History.of(folder.read(folder.newest()))))) {
             lacking.add(HISTORY);

@@ -1,0 +1,171 @@
+package clickledger.cluster.blob;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import clickledger.cluster.config.BucketUrl;
+import clickledger.core.io.FileStore;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real client, against a server that gives scripted answers. */
+class S3FaultsTest {
+    private static final int PART_BYTES = 8 << 20;
+
+    private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+    private final List<HttpExchange> calls = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+    private Path keys;
+    private S3BlobStore store;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+            try (call) {
+                call.getRequestBody().readAllBytes();
+                calls.add(call);
+                script.remove().handle(call);
+            }
+        });
+        server.start();
+        keys = folder.resolve("keys");
+        useKey("first");
+        store = new S3BlobStore(
+                BucketUrl.parse("s3://bills/main?endpoint=http://127.0.0.1:"
+                        + server.getAddress().getPort() + "&credentials=" + keys),
+                Duration.ofMinutes(1));
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+        server.stop(0);
+    }
+
+    @Test
+    void aDownloadThatIsCutGoesOnWhereItStopped() throws IOException {
+        script.add(call -> {
+            call.sendResponseHeaders(200, 10);
+            call.getResponseBody().write("0123".getBytes(UTF_8));
+            call.getResponseBody().flush();
+        });
+        script.add(answer(206, "456789"));
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+
+        store.read("a/b", 10, content);
+
+        assertThat(content.toString(UTF_8)).isEqualTo("0123456789");
+        assertThat(headers("Range")).containsExactly(null, "bytes=4-");
+    }
+
+    @Test
+    void itWaitsOutThrottlingAndExpiredKeysButNoRefusal() throws IOException {
+        script.add(answer(200, "one"));
+        script.addAll(Collections.nCopies(3, error(503, "SlowDown")));
+        script.addAll(List.of(error(400, "ExpiredToken"), answer(200, "two"), error(403, "AccessDenied")));
+
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("one");
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
+        assertThatIOException().isThrownBy(() -> store.get("a")).withMessageContaining("403");
+    }
+
+    @Test
+    void aBucketThatHasNeverAnsweredIsNotWaitedFor() {
+        script.addAll(Collections.nCopies(9, error(500, "InternalError")));
+
+        assertThatIOException().isThrownBy(() -> store.get("a"));
+        assertThat(calls).hasSize(3);
+    }
+
+    @Test
+    void renewedKeysAreUsedAtOnce() throws IOException {
+        script.addAll(Collections.nCopies(2, answer(200, "x")));
+        store.get("a");
+        useKey("second");
+        store.get("a");
+
+        assertThat(headers("Authorization").getLast()).contains("Credential=second/");
+    }
+
+    @Test
+    void aConflictIsNotTakenForAnotherWritersObject() throws IOException {
+        script.addAll(List.of(error(409, "ConditionalRequestConflict"), answer(200, "")));
+
+        assertThat(store.putIfAbsent("a", new byte[] {1})).isTrue();
+    }
+
+    @Test
+    void partsHaveOneSizeHoweverTheWritesAreCut() {
+        upload(answer(200, "<CompleteMultipartUploadResult/>"));
+
+        assertThat(headers("x-amz-decoded-content-length").subList(1, 3))
+                .containsExactly(Integer.toString(PART_BYTES), "2");
+    }
+
+    @Test
+    void anUploadThatIsGoneHasEndedWellOnlyIfTheObjectHasItsBytes() {
+        HttpHandler size = call -> {
+            call.getResponseHeaders().set("Content-Length", Integer.toString(PART_BYTES + 2));
+            call.sendResponseHeaders(200, -1);
+        };
+
+        upload(error(404, "NoSuchUpload"), size, answer(200, "\0".repeat(PART_BYTES + 2)));
+        assertThatException()
+                .isThrownBy(() -> upload(
+                        error(404, "NoSuchUpload"), size, answer(200, "x".repeat(PART_BYTES + 2)), answer(200, "")))
+                .withMessageContaining("404");
+    }
+
+    private void upload(HttpHandler... fromItsCompletionOn) {
+        script.add(
+                answer(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"));
+        script.addAll(Collections.nCopies(2, answer(200, "")));
+        script.addAll(List.of(fromItsCompletionOn));
+        try (FileStore.Sink sink = store.create("a/b")) {
+            for (int length : List.of(PART_BYTES - 1, 2, 1)) {
+                sink.write(new byte[length], 0, length);
+            }
+            sink.finish();
+        }
+    }
+
+    private List<String> headers(String name) {
+        return calls.stream()
+                .map(call -> call.getRequestHeaders().getFirst(name))
+                .toList();
+    }
+
+    private void useKey(String id) throws IOException {
+        Files.writeString(keys, "[default]\naws_access_key_id=" + id + "\naws_secret_access_key=secret\n");
+    }
+
+    private static HttpHandler error(int status, String code) {
+        return answer(status, "<Error><Code>" + code + "</Code></Error>");
+    }
+
+    private static HttpHandler answer(int status, String body) {
+        return call -> {
+            call.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+            call.getResponseBody().write(body.getBytes(UTF_8));
+        };
+    }
+}

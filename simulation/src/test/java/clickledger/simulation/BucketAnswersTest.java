@@ -1,0 +1,131 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupAudit;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
+import clickledger.cluster.blob.BlobStore;
+import clickledger.cluster.machine.SimulatedDisk;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+
+/** Backs up to a bucket whose answers to chosen calls are wrong or late. */
+class BucketAnswersTest {
+    private static final int DAYS = 4;
+    private static final Fault NONE = (_, _, sound) -> sound.call();
+
+    private interface Fault {
+        Object answer(String method, Object key, Callable<Object> sound) throws Exception;
+    }
+
+    private final Schedule schedule = new Schedule(0);
+    private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
+    private final BlobStore bucket = new SimulatedBucket(new BackupFolder(disk).store(), () -> {}, () -> false);
+    private final Set<Object> answered = new HashSet<>();
+    private Fault fault = NONE;
+    private final BackupFolder folder = new BackupFolder((BlobStore) Proxy.newProxyInstance(
+            BlobStore.class.getClassLoader(),
+            new Class<?>[] {BlobStore.class},
+            (_, method, arguments) -> fault.answer(
+                    method.getName(), arguments == null ? "" : arguments[0], () -> method.invoke(bucket, arguments))));
+
+    @Test
+    void aSnapshotThatIsMisreadAllThroughOnePruningStays() throws IOException {
+        backUp(3);
+        fault = (method, key, sound) ->
+                method.equals("get") && key.equals("000001.snapshot") && disk.exists("000002.snapshot")
+                        ? flipped(key)
+                        : sound.call();
+
+        backUp(3);
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @Test
+    void aSnapshotThatIsDamagedIsDeleted() throws IOException {
+        backUp(3);
+        backUp(3);
+        bucket.put("000001.snapshot", flipped("000001.snapshot").orElseThrow());
+
+        backUp(3);
+
+        assertThat(folder.snapshots()).containsExactly("000002", "000003");
+    }
+
+    @Test
+    void aRestoreAsksAgainForWhatSeemsDamagedOrMissing() throws IOException {
+        backUp(3);
+        fault = (method, key, sound) -> switch (method) {
+            case "get" -> answered.add(key) ? flipped(key) : sound.call();
+            case "sizeBytes" -> answered.add(key) ? Long.valueOf(-1) : sound.call();
+            default -> sound.call();
+        };
+
+        Restore restore = Restore.of(folder, null, Map.of());
+        restore.check(restore.snapshot().shardMap().allShards());
+
+        assertThat(answered).anyMatch(key -> key.toString().startsWith("click-"));
+    }
+
+    @Test
+    void aBackupThatWakesAfterItsNumberWasPrunedFailsAndItsSnapshotGoes() throws IOException {
+        backUp(1);
+        fault = (method, key, sound) -> {
+            if (method.equals("putIfAbsent") && key.equals("000002.snapshot")) {
+                fault = NONE;
+                for (int others = 0; others < 3; others++) {
+                    backUp(1);
+                }
+                assertThat(folder.snapshots()).doesNotContain("000002");
+            }
+            return sound.call();
+        };
+
+        assertThatException().isThrownBy(() -> backUp(9)).withMessageContaining("another backup has added a snapshot");
+
+        backUp(9);
+        assertThat(folder.snapshots()).containsExactly("000004", "000005");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @Test
+    void numbersThatAnOperatorHasFreedAreUsedAgain() throws IOException {
+        backUp(1);
+        byte[] first = bucket.get("000001.snapshot").orElseThrow();
+        backUp(1);
+        backUp(1);
+        bucket.put("000001.snapshot", first);
+        bucket.delete("000003.snapshot");
+
+        backUp(9);
+        backUp(9);
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002", "000003");
+    }
+
+    /** All fall on one day, so that none is kept for being a day's last. */
+    private void backUp(int keep) throws IOException {
+        if (folder.snapshots().isEmpty()) {
+            schedule.work(100, DAYS);
+        }
+        new Backup(new SimulatedBackupSource(schedule, 0), folder, _ -> {}).take(keep, false);
+    }
+
+    private Optional<byte[]> flipped(Object key) throws IOException {
+        Optional<byte[]> content = bucket.get(key.toString()).map(byte[]::clone);
+        content.ifPresent(bytes -> bytes[bytes.length / 2] ^= 1);
+        return content;
+    }
+}
