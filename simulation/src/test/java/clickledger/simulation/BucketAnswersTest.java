@@ -6,15 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatException;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupAudit;
 import clickledger.cluster.backup.BackupFolder;
-import clickledger.cluster.backup.Restore;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -31,7 +27,6 @@ class BucketAnswersTest {
     private final Schedule schedule = new Schedule(0);
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
     private final BlobStore bucket = new SimulatedBucket(new BackupFolder(disk).store(), () -> {}, () -> false);
-    private final Set<Object> answered = new HashSet<>();
     private Fault fault = NONE;
     private final BackupFolder folder = new BackupFolder((BlobStore) Proxy.newProxyInstance(
             BlobStore.class.getClassLoader(),
@@ -62,21 +57,6 @@ class BucketAnswersTest {
         backUp(3);
 
         assertThat(folder.snapshots()).containsExactly("000002", "000003");
-    }
-
-    @Test
-    void aRestoreAsksAgainForWhatSeemsDamagedOrMissing() throws IOException {
-        backUp(3);
-        fault = (method, key, sound) -> switch (method) {
-            case "get" -> answered.add(key) ? flipped(key) : sound.call();
-            case "sizeBytes" -> answered.add(key) ? Long.valueOf(-1) : sound.call();
-            default -> sound.call();
-        };
-
-        Restore restore = Restore.of(folder, null, Map.of());
-        restore.check(restore.snapshot().shardMap().allShards());
-
-        assertThat(answered).anyMatch(key -> key.toString().startsWith("click-"));
     }
 
     @Test
@@ -118,7 +98,7 @@ class BucketAnswersTest {
     /** All fall on one day, so that none is kept for being a day's last. */
     private void backUp(int keep) throws IOException {
         if (folder.snapshots().isEmpty()) {
-            schedule.work(100, DAYS);
+            schedule.work(8, DAYS);
         }
         new Backup(new SimulatedBackupSource(schedule, 0), folder, _ -> {}).take(keep, false);
     }

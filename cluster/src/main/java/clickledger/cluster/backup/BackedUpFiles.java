@@ -5,6 +5,7 @@ import clickledger.cluster.blob.Rereading;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.ScrubProgress;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -15,6 +16,7 @@ import clickledger.storage.disk.Durable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,7 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     static final String SCRUBBED = "scrubbed";
 
     private static final int FORMAT = 1;
+    private static final int TRIES = 3;
 
     /** A note's number, divided by this, is at least that of the newest snapshot when it was made. */
     private static final long NOTES_PER_SNAPSHOT = 1_000_000;
@@ -46,15 +49,25 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
         return OWN_NAME.matcher(name).matches();
     }
 
-    /** Without {@code readThrough} it trusts a file that has the right size. */
+    /** Without {@code readThrough} it trusts a file that has the right size. With it, it throws if the store keeps refusing, which a restore would meet too. */
     boolean has(FileRef file, boolean readThrough) {
-        try {
-            if (readThrough) {
-                check(file);
+        for (int tries = 1; ; tries++) {
+            try {
+                if (readThrough) {
+                    check(file);
+                }
+                return store.sizeBytes(path(file)) == file.sizeBytes();
+            } catch (UnreadableException | DamagedFileException _) {
+                return false;
+            } catch (IOException e) {
+                if (!readThrough) {
+                    return false;
+                }
+                if (tries == TRIES) {
+                    throw new UncheckedIOException(
+                            new IOException("a file of the backup can't be read back: " + e.getMessage(), e));
+                }
             }
-            return store.sizeBytes(path(file)) == file.sizeBytes();
-        } catch (IOException | DamagedFileException _) {
-            return false;
         }
     }
 
