@@ -155,6 +155,16 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Has statements keep the order of the rows that they read. One thread does so without holding any back. */
+    void inOrder(Runnable statements) {
+        execute("SET threads = 1; SET preserve_insertion_order = true");
+        try {
+            statements.run();
+        } finally {
+            execute("SET threads = " + threads + "; SET preserve_insertion_order = false");
+        }
+    }
+
     private void limitSpill(long bytes) {
         execute("SET max_temp_directory_size = '" + bytes + "B'");
     }

@@ -91,6 +91,16 @@ class SlowRecountTest {
         assertSealedWithin(2 * RECOUNT_MS);
     }
 
+    @Test
+    void theNextRecountDoesNotHideWhyTheLastFailed() {
+        failing = 0;
+
+        cluster.loop.run(RECOUNT_MS);
+
+        assertThat(cluster.ask(new GetPeriod(PERIOD)).waitingFor())
+                .anyMatch(reason -> reason.contains("running on node") && reason.contains("the disk is full"));
+    }
+
     private void takeTheFirstAwayFor(long durationMs) {
         serving = List.of(1, 2);
         cluster.loop.run(durationMs);

@@ -50,6 +50,9 @@ final class Recounter {
     private @Nullable Long failingSinceMs;
     private @Nullable Long keepingSinceMs;
 
+    /** A recount that fails every time is running nearly all the time. */
+    private @Nullable String lastFailure;
+
     /** It doubles with each node that is given up, so a copy that is only slow comes to an end. */
     private long keepPatienceMs = FIRST_KEEP_PATIENCE_MS;
 
@@ -92,9 +95,12 @@ final class Recounter {
             Recounting.Result result = progress.result();
             if (result == null) {
                 running.add(asked);
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + asked);
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        "running on node " + asked + (lastFailure == null ? "" : ", after " + lastFailure));
             }
             running.clear();
+            lastFailure = null;
             return result;
         });
     }
@@ -171,7 +177,11 @@ final class Recounter {
             if (asked == node && (begins(refusal, Recounting.FAILED) || hasFailedFor(patienceMs))) {
                 moveOn();
             }
-            throw new Refusal(refusal.code(), "node " + asked + ": " + refusal.getMessage());
+            String message = "node " + asked + ": " + refusal.getMessage();
+            if (begins(refusal, Recounting.FAILED)) {
+                lastFailure = message;
+            }
+            throw new Refusal(refusal.code(), message);
         });
     }
 
