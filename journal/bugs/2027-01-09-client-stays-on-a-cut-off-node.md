@@ -1,4 +1,4 @@
-# Behind a TCP balancer, the Java client stays on a node that is cut off (open)
+# Behind a TCP balancer, the Java client stayed on a node that was cut off
 
 **Found by** the independent check of clients behind proxies, made by a model.
 
@@ -16,8 +16,8 @@ task stays `RUNNING` while its clicks age. The same should hold for a removed ma
 when the name has one address. The connection goes back to the idle ones, and `dispatch` takes the warmest, which is that one.
 The node doesn't close it either. A TCP balancer chooses a node only for a new connection.
 
-**Suggested fix.** Let a node that is not ready send `Connection: close` with a 503. That also frees shippers and earlier clients.
-In the client, close a connection after a few 503s in a row, whatever the number of addresses. Closing after each would bring a wave of TLS handshakes with every election.
-Until then, haproxy's `on-marked-down shutdown-sessions` should avoid it; that was not tried.
+**Fix.** The client closes a connection at its third 503, whatever the number of addresses. A first try counted only 503s in a row, and failed the test, in which health checks on that connection succeed. Closing after each would bring a wave of TLS handshakes with every election.
 
-**Script.** `system-tests/src/test/resources/known-issues/connectors/client_stays_on_cut_off_node.py`.
+**Not done.** A node that is not ready could send `Connection: close` with a 503, which would also free shippers and earlier clients. Nobody has tried whether shippers get stuck so.
+
+**Test.** `ProxyAnswersTest.aConnectionThatABalancerHasGivenToACutOffNodeIsLeft`.

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.client.Outcome.Status;
 import clickledger.client.StubNode.Answer;
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Instant;
@@ -211,6 +213,25 @@ class ProxyAnswersTest {
         }
         assertThat(keys).hasSize(3).doesNotContainNull();
         assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+    }
+
+    @Test
+    void aConnectionThatABalancerHasGivenToACutOffNodeIsLeft() throws IOException {
+        HttpServer balancer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        List<InetSocketAddress> connections = new CopyOnWriteArrayList<>();
+        balancer.createContext("/v1/rules", call -> {
+            call.getRequestBody().readAllBytes();
+            connections.add(call.getRemoteAddress());
+            boolean isCutOff = connections.getLast().equals(connections.getFirst()) && connections.size() < 6;
+            call.sendResponseHeaders(isCutOff ? 503 : 200, 2);
+            call.getResponseBody().write("{}".getBytes(ISO_8859_1));
+            call.close();
+        });
+        try (StubNode node = new StubNode(balancer, _ -> StubNode.ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            client.postRepeatable("/v1/rules", Map.of());
+        }
+        assertThat(connections.getLast()).isNotEqualTo(connections.getFirst());
     }
 
     private static ClickLedgerClient to(ServerSocket proxy) {

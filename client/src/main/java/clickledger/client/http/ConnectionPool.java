@@ -31,6 +31,9 @@ final class ConnectionPool {
     /** A TLS handshake costs a node as much as dozens of requests, so a slow moment must not bring thousands of them. */
     private static final int MAX_OPENING = 2;
 
+    /** Closing a connection after each would bring a wave of handshakes with every election. */
+    private static final int MAX_UNAVAILABLE_ANSWERS = 3;
+
     private static final long PARTING_NS = 1_000_000_000;
 
     private final BaseUrl url;
@@ -160,6 +163,7 @@ final class ConnectionPool {
 
         private long timerNs;
         private long dueNs;
+        private int unavailableAnswers;
         private long ownHeardNs = System.nanoTime();
 
         void open(Exchange first) {
@@ -237,6 +241,12 @@ final class ConnectionPool {
             fail(new NoAnswerException(url + " did not answer within " + timeoutMs + " ms"));
         }
 
+        /** One may serve at another of the name's addresses, or behind a balancer that chooses only for new connections. */
+        private boolean shouldTryAnotherNodeAfter(Response response) {
+            return response.isUnavailable()
+                    && (turnToAnotherAddress() || ++unavailableAnswers >= MAX_UNAVAILABLE_ANSWERS);
+        }
+
         private boolean turnToAnotherAddress() {
             return address != null && addresses.avoid(address);
         }
@@ -278,8 +288,7 @@ final class ConnectionPool {
             if (!HttpUtil.isKeepAlive(message)) {
                 partingUntilNs = System.nanoTime() + PARTING_NS;
             }
-            // The node at another of the name's addresses may be able to serve.
-            if (HttpUtil.isKeepAlive(message) && !(response.isUnavailable() && turnToAnotherAddress())) {
+            if (HttpUtil.isKeepAlive(message) && !shouldTryAnotherNodeAfter(response)) {
                 idle.add(this);
             } else {
                 close();

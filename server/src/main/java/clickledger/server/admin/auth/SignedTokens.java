@@ -34,9 +34,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the short-lived JWTs that a portal signs for its advertisers, and passes every other token on. */
 public final class SignedTokens implements Authenticator {
+    private static final Logger LOG = LoggerFactory.getLogger(SignedTokens.class);
     private static final Set<JWSAlgorithm> ALGORITHMS =
             Set.of(JWSAlgorithm.RS256, JWSAlgorithm.PS256, JWSAlgorithm.ES256);
     private static final int MIN_RSA_BITS = 2048;
@@ -83,11 +86,20 @@ public final class SignedTokens implements Authenticator {
         String setting = "setting portal.keys is " + file + ", which ";
         try {
             JWKSet keys = JWKSet.load(file.toFile());
-            if (keys.isEmpty() || !keys.getKeys().stream().allMatch(SignedTokens::isSafe)) {
-                throw new ConfigException(
-                        setting + "must hold only public keys, of EC or of RSA with " + MIN_RSA_BITS + " bits or more");
+            List<JWK> usable =
+                    keys.getKeys().stream().filter(SignedTokens::isUsable).toList();
+            if (usable.isEmpty() || keys.containsNonPublicKeys()) {
+                throw new ConfigException(setting + "must hold only public keys, and at least one of EC or of RSA with "
+                        + MIN_RSA_BITS + " bits or more");
             }
-            return keys;
+            keys.getKeys().stream()
+                    .filter(key -> !isUsable(key))
+                    .forEach(key -> LOG.warn(
+                            "the key {} in {} is not used, since it is neither of EC nor of RSA with {} bits",
+                            key.getKeyID(),
+                            file,
+                            MIN_RSA_BITS));
+            return new JWKSet(usable);
         } catch (IOException | ParseException e) {
             throw new ConfigException(setting + "can't be read as a JWK set: " + e.getMessage());
         }
@@ -177,8 +189,8 @@ public final class SignedTokens implements Authenticator {
         }
     }
 
-    private static boolean isSafe(JWK key) {
-        return !key.isPrivate() && (key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS));
+    private static boolean isUsable(JWK key) {
+        return key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS);
     }
 
     private static boolean isSigned(String token) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Caller;
+import clickledger.testkit.KnownIssue;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -14,7 +15,9 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -97,11 +100,33 @@ class SignedTokensTest {
         }
         String fresh = sign(claims().subject("another"));
 
-        assertThatThrownBy(() -> tokens.identify(fresh)).hasMessageContaining("too many");
+        assertThatThrownBy(() -> tokens.identify("a.b.c")).hasMessageContaining("too many");
         assertThat(tokens.identify(known)).isEqualTo(caller);
         assertThat(tokens.identify(Secrets.create())).isEqualTo(ORDINARY);
         now = now.plusSeconds(1);
         assertThat(tokens.identify(fresh)).isEqualTo(caller);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "too many new signed tokens")
+    void aFloodOfFalseTokensHoldsUpNoNewOne() throws JOSEException {
+        JWSSigner stranger = new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate());
+        String forged = sign(claims(), JWSAlgorithm.ES256, stranger);
+        for (int check = 0; check < SignedTokens.CHECKS_PER_SECOND; check++) {
+            assertRefused(forged, "signature");
+        }
+
+        assertThat(tokens.identify(sign(claims())).role()).isEqualTo(Role.ADVERTISER);
+    }
+
+    @Test
+    void aKeyOfAnotherKindIsLeftOut(@TempDir Path folder) throws IOException {
+        OctetKeyPair other = new OctetKeyPair.Builder(Curve.Ed25519, Base64URL.encode(new byte[32])).build();
+        Path file = Files.writeString(folder.resolve("keys.json"), new JWKSet(List.of(other, key)).toString());
+        assertThat(SignedTokens.readKeys(file).getKeys()).containsExactly(key.toPublicJWK());
+
+        Files.writeString(file, new JWKSet(other).toString());
+        assertThatThrownBy(() -> SignedTokens.readKeys(file)).hasMessageContaining("at least one of EC");
     }
 
     @Test
