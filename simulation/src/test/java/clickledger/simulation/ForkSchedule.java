@@ -19,8 +19,11 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -135,6 +138,51 @@ final class ForkSchedule {
         }
         write();
         audit();
+    }
+
+    /**
+     * The lost history has an election an hour after the image. The others start another hour later, with a cluster time that
+     * stands before that election, and the witness returns before their next.
+     */
+    void recoverWhileTheTimeLags() {
+        awaitReady(world.nodes());
+        scheduler.runFor(6000);
+        behind.kill();
+        SimulatedDisk oldData = forgetful.dataDisk().copy();
+        SimulatedDisk oldConfig = forgetful.configDisk().copy();
+        world.skipWallClocks(HOUR_MS);
+        scheduler.runFor(2000);
+        Group control = world.group(ShardId.CONTROL);
+        Member heir = control.on((control.on(witness.id()).believesItLeads() ? forgetful : witness).id());
+        control.passLeadTo(heir);
+        await("the lead has moved", heir::believesItLeads);
+        createToken("lost");
+        assertThat(forgetful.promises().putBackMachine(oldData, oldConfig, false))
+                .isTrue();
+        witness.kill();
+        world.skipWallClocks(HOUR_MS);
+
+        world.trustNoDisk();
+        forgetful.expectDamage();
+        forgetful.start();
+        behind.start();
+        scheduler.runFor(10_000);
+        assertThat(forgetful.clockLags()).isTrue();
+        Stream.of(forgetful, behind).filter(Node::isInDoubt).forEach(Node::trust);
+        createToken("recovered");
+        witness.start();
+        awaitReturn();
+
+        assertThat(inspector
+                        .ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10))
+                        .tokens())
+                .extracting(token -> token.name())
+                .contains("recovered")
+                .doesNotContain("lost");
+    }
+
+    private void createToken(String name) {
+        inspector.ask(ShardId.CONTROL, new TokenRequests.Create(name, Role.INGEST, null, "hash of " + name, "test"));
     }
 
     /** Whether a node has told of a second history. */

@@ -24,6 +24,11 @@ class ForkTest {
     }
 
     @Test
+    void whatIsConfirmedAfterAWordStaysThoughTheClusterTimeLags() {
+        run(3, ForkSchedule::recoverWhileTheTimeLags);
+    }
+
+    @Test
     void alsoBeforeAnUpgradeIsFinished() {
         LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 2).putBackMachine());
     }

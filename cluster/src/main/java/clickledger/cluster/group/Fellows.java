@@ -11,4 +11,7 @@ public interface Fellows {
 
     /** Empty until this node has heard enough others since its start. */
     OptionalLong clusterTimeMs();
+
+    /** The wall clock of most of the nodes that this one hears, or its own if that is later. */
+    long wallTimeMs();
 }

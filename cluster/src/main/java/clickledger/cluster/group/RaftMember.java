@@ -44,6 +44,9 @@ public final class RaftMember {
 
     private static final int MAX_TERM_STEP = 1000;
 
+    /** Terms that a fast clock has put ahead of the time grow by steps. This passes 3,600 of the longest. */
+    private static final long MAX_RECOVERY_STEP = 3600L * MAX_TERM_STEP;
+
     private final ShardId shard;
     private final RaftLog disk;
     private final Machine machine;
@@ -163,11 +166,19 @@ public final class RaftMember {
         return !disk.isProven();
     }
 
-    /** See {@link Raft#trust}. The word may come before the cluster time does, and is too rare for a fast clock to matter. */
+    /** See {@link Raft#trust}. */
     public void trust() {
-        long nowMs =
-                network.fellows().clusterTimeMs().orElse(machine.wallClock().millis());
-        step(() -> raft.trust(nowMs));
+        step(() -> raft.trust(recoveryTerm(raft.term())));
+    }
+
+    /**
+     * A term past those of any history that a recovery leaves behind, so that a node which returns with one gives it up. After a
+     * full stop the cluster time may stand before that history's elections, so the wall clocks count too.
+     */
+    private long recoveryTerm(long knownTerm) {
+        Fellows fellows = network.fellows();
+        long nowMs = Math.max(fellows.clusterTimeMs().orElse(0), fellows.wallTimeMs());
+        return knownTerm <= nowMs ? nowMs : knownTerm + Math.min(knownTerm - nowMs, MAX_RECOVERY_STEP);
     }
 
     /** See {@link Raft#testify}. If the member stops or loses its lead first, no answer comes. */
@@ -248,7 +259,7 @@ public final class RaftMember {
 
     /** See {@link Raft#impose}. */
     public void impose(List<MemberId> voters, long latestTerm) {
-        step(() -> raft.impose(voters, latestTerm));
+        step(() -> raft.impose(voters, recoveryTerm(latestTerm)));
     }
 
     /** Those of the log's commands from that index on. */

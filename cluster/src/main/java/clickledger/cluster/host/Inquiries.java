@@ -40,6 +40,11 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fel
         return nowMs == null ? OptionalLong.empty() : OptionalLong.of(nowMs);
     }
 
+    @Override
+    public long wallTimeMs() {
+        return Math.max(peers.clock().status().wallMs(), peers.clock().reading().wallMs());
+    }
+
     private CompletableFuture<Testimony> ask(int node, RaftMember asker, long fence) {
         CompletableFuture<Boolean> testifies = peers.directory().allows(FormatGate.TESTIMONY)
                 ? CompletableFuture.completedFuture(true)

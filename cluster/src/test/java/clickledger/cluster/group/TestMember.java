@@ -127,6 +127,11 @@ final class TestMember implements Transport, Fellows, PhysicalLog.MarkStore, Sta
     }
 
     @Override
+    public long wallTimeMs() {
+        return 1;
+    }
+
+    @Override
     public void heard(MemberId member, Mark mark) {}
 
     @Override

@@ -126,6 +126,11 @@ public final class World {
         trustsEveryDisk = true;
     }
 
+    /** Ends {@link #trustEveryDisk}. */
+    public void trustNoDisk() {
+        trustsEveryDisk = false;
+    }
+
     boolean trustsEveryDisk() {
         return trustsEveryDisk;
     }
