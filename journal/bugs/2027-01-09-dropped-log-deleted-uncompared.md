@@ -1,4 +1,4 @@
-# A dropped log is deleted before it is compared (open)
+# A dropped log is deleted before it is compared
 
 **Found by** the independent check of the disks and the operator's tools, from a lead of the review of 0.4.0.
 
@@ -15,7 +15,7 @@ the folder `ID`. `DropFolders.list` takes no lock, and so sees it empty. `ShardQ
 
 **A wrong guess.** More shards don't make it likelier. They share the lock, so the others are listed while they wait for it.
 
-**Suggested fix,** not tried. Make `list` synchronized, and have `delete` refuse a folder with other entries than were compared. `DropFolders.write` has the same gap for the unreadable files that it adds after the rename.
-A name that ends in `.draft` won't do for the log, since `recover` deletes those.
+**Fix.** `DropFolders.list` takes the lock under which folders are filled. That also closes the same gap in `DropFolders.write`, which adds unreadable files after its rename.
+A name that ends in `.draft` would not do for the log, since `recover` deletes those.
 
-**Test.** `known-issues/operator/dropped_log_deleted_uncompared.py`, in the resources of the system tests. It needs `strace`, and tries the race three times, so it can miss it.
+**Test.** `DropFoldersTest.aListingWaitsForALogThatIsBeingTaken` lists from another thread in the middle of the rename. The simulation could not find it: its renames are one step, and it has no empty folders.

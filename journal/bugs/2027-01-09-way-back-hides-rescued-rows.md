@@ -1,4 +1,4 @@
-# The way back to 0.3.0 hides the rows of a lost history (open)
+# The way back to 0.3.0 hides the rows of a lost history
 
 **Found by** the independent check of the disks and the operator's tools.
 
@@ -13,7 +13,10 @@ With no upgrade, 0.3.0 stored all of them by itself. So did `resend` on a node t
 **Cause.** `DropFolders.recover` renames `rescued/` into `log.dropped` at the first start, whatever the format version. 0.3.0 reads neither that folder nor `log.aside`.
 By the code, rows that the new release itself sets aside before the finish are hidden in the same way, and so are revocations in `rescued/`.
 
-**Suggested fix,** not tried. Read `rescued/` where it lies until `FormatGate.SET_ASIDE` opens. For rows that are set aside before then, also write 0.3.0's files.
-In any case, have "Going back" in `upgrading.md` begin with `set-aside resend` and an empty list.
+**Fix.** Until `FormatGate.SET_ASIDE` opens, `rescued/` stays where it is, and a numbered folder with one empty file stands for it. Deleting that history deletes `rescued/` too.
+A copy would have been simpler to read, but 0.3.0 may add to the folder or empty it between two upgrades.
 
-**Test.** `known-issues/operator/way_back_hides_rescued_rows.py`, in the resources of the system tests. It needs the launcher of 0.3.0 in `$PREVIOUS`.
+**What is left.** 0.3.0 still doesn't see rows that the new release itself sets aside before the finish. Writing them in its format would have it store them unasked, which [bred wrong bills](../decisions/set-aside.md).
+"Going back" in `upgrading.md` now asks for a resend first.
+
+**Tests.** In `DropFoldersTest`: `rescuedRowsStayWhereTheEarlierReleaseLooksUntilTheyAreDealtWith` and `rescuedRowsMoveOnceThereIsNoWayBack`.

@@ -28,6 +28,9 @@ final class DropFolders {
     static final String FILES = "files";
     static final String RESCUED = "rescued";
 
+    /** An empty file that stands for the shard's own {@link #RESCUED}, which stays there while the node may go back to 0.3.0. */
+    static final String RESCUED_IN_PLACE = "rescued-in-place";
+
     /** An empty file, which says that no record may name some of the files. */
     static final String UNLISTED = "unlisted";
 
@@ -59,7 +62,7 @@ final class DropFolders {
     }
 
     /** Before the replica starts: finishes what a crash cut short, and takes over what release 0.3.0 had rescued. */
-    synchronized void recover(ShardId shard) throws IOException {
+    synchronized void recover(ShardId shard, boolean mayGoBack) throws IOException {
         for (String name : disk.list(shard + DROPPED)) {
             if (name.endsWith(DRAFT)) {
                 disk.delete(shard + DROPPED + "/" + name);
@@ -67,12 +70,37 @@ final class DropFolders {
         }
         list(shard).forEach(drop -> lastId.accumulateAndGet(drop.id(), Math::max));
         finishLeaving(shard);
-        if (disk.exists(shard + "/" + RESCUED)) {
-            disk.rename(shard + "/" + RESCUED, nextPath(shard) + "/" + RESCUED);
+        if (disk.exists(rescuedOf(shard))) {
+            takeRescued(shard, mayGoBack);
         }
     }
 
-    List<Drop> list(ShardId shard) throws IOException {
+    static String rescuedOf(ShardId shard) {
+        return shard + "/" + RESCUED;
+    }
+
+    /** The history gets a new id, and so a new time to live, since 0.3.0 may have added to it since the last start. */
+    private void takeRescued(ShardId shard, boolean mayGoBack) throws IOException {
+        Optional<Drop> earlier =
+                list(shard).stream().filter(this::standsForRescued).findFirst();
+        String path = new Drop(shard, nextId(), earlier.filter(Drop::isSetAside).isPresent()).path();
+        if (earlier.isPresent()) {
+            disk.rename(earlier.get().path(), path);
+        }
+        if (mayGoBack) {
+            disk.replace(path + "/" + RESCUED_IN_PLACE, new byte[0]);
+        } else {
+            disk.rename(rescuedOf(shard), path + "/" + RESCUED);
+            disk.delete(path + "/" + RESCUED_IN_PLACE);
+        }
+    }
+
+    private boolean standsForRescued(Drop drop) {
+        return disk.exists(drop.path() + "/" + RESCUED_IN_PLACE);
+    }
+
+    /** It waits for a folder that is being filled, which would pass for a history with no rows. */
+    synchronized List<Drop> list(ShardId shard) throws IOException {
         List<Drop> drops = new ArrayList<>();
         for (String folder : List.of(ASIDE, DROPPED)) {
             for (String name : disk.list(shard + folder)) {
@@ -143,6 +171,9 @@ final class DropFolders {
     /** It is renamed first, since a part of a history could seem to be one that the shard lacks. */
     synchronized void delete(Drop drop) throws IOException {
         String doomed = drop.shard() + DROPPED + "/" + drop.id() + DRAFT;
+        if (standsForRescued(drop)) {
+            disk.delete(rescuedOf(drop.shard()));
+        }
         disk.rename(drop.path(), doomed);
         disk.delete(doomed);
         for (String folder : List.of(ASIDE, DROPPED)) {
@@ -174,7 +205,10 @@ final class DropFolders {
     }
 
     private String nextPath(ShardId shard) {
-        long id = lastId.accumulateAndGet(clock.millis(), (last, nowMs) -> Math.max(last + 1, nowMs));
-        return new Drop(shard, id, false).path();
+        return new Drop(shard, nextId(), false).path();
+    }
+
+    private long nextId() {
+        return lastId.accumulateAndGet(clock.millis(), (last, nowMs) -> Math.max(last + 1, nowMs));
     }
 }

@@ -63,6 +63,7 @@ final class DroppedHistory {
                             ShardFolder.readCheckpoint(disk, path).orElseThrow().checkpoint());
                 case DropFolders.LOG -> files.add(() -> readLog(path));
                 case DropFolders.RESCUED -> files.add(() -> readRescued(path));
+                case DropFolders.RESCUED_IN_PLACE -> files.add(() -> readRescued(DropFolders.rescuedOf(drop.shard())));
                 case DropFolders.RECORDS ->
                     IntStream.range(0, disk.list(path).size()).forEach(this::addRecords);
                 case DropFolders.UNLISTED ->

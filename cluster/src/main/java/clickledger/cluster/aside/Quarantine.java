@@ -8,6 +8,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.OrphanScanner;
@@ -41,6 +42,7 @@ public final class Quarantine {
 
     private final Machine machine;
     private final Shards shards;
+    private final Directory directory;
     private final Replicas replicas;
     private final DropFolders folders;
     private final LossEvidence evidence;
@@ -50,6 +52,7 @@ public final class Quarantine {
     public Quarantine(Machine machine, Shards shards, Directory directory, Replicas replicas) throws IOException {
         this.machine = machine;
         this.shards = shards;
+        this.directory = directory;
         this.replicas = replicas;
         evidence = new LossEvidence(machine, shards, directory, replicas::historyLostAtMs);
         folders = new DropFolders(machine.data(), machine.wallClock());
@@ -57,7 +60,7 @@ public final class Quarantine {
 
     /** Before the shard's replica first starts, and also if there is none. */
     public void recover(ShardId shard) throws IOException {
-        folders.recover(shard);
+        folders.recover(shard, !directory.allows(FormatGate.SET_ASIDE));
         List<Drop> found = folders.list(shard);
         if (!found.isEmpty()) {
             machine.loop().execute(() -> of(shard).found(found));
