@@ -6,6 +6,10 @@ import static clickledger.simulation.HandOverScript.CHILD;
 import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.files.ColdProgress;
+import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.archive.RecountEvidence;
+import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.SaveCheckpoint;
@@ -30,7 +34,14 @@ class InheritedFilesTest {
     @Test
     void aChildDropsOldDaysAndALaterOneNeverGetsThem() {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        FileRef carried = script.world
+                .group(PARENT)
+                .on(1)
+                .disk()
+                .put("attempts_carried-click-0-2027-11-04-0123456789abcdef.parquet", new byte[1]);
         for (int day = 0; day < DAYS; day++) {
+            // A repeat of the request has each day name the file, also those that stay.
+            script.inspector.ask(PARENT, new RecountEvidence.Keep(List.of(carried), 1));
             script.sendVoid(script.send(script.moving()));
             script.send(script.ofTheBystander());
             script.skip(DAY_MS);
@@ -81,6 +92,50 @@ class InheritedFilesTest {
         script.sendVoid(old);
         script.sendVoid(voided);
         script.end();
+    }
+
+    @Test
+    void aFileOfAClosedDayThatTheParentHasLostHoldsUpNeitherTheFenceNorTheOpening() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        sealAfter(script, 3);
+        Node first = script.world.node(1);
+        String path = first.dataDisk().paths(PARENT + "/files/attempts-.*").getFirst();
+        byte[] content = first.dataDisk().peek(path);
+        for (Node node : script.world.nodes()) {
+            node.expectDamagedFiles();
+            node.dataDisk().delete(path);
+        }
+
+        HandOverScript.Gate open = script.growUpTo(CHILD, HandOver.Open.class);
+        script.world.nodes().forEach(node -> node.expectDamagedFilesAt(List.of(path, CHILD + "/")));
+        script.world.node(3).kill();
+        open.open();
+        script.send(script.moving());
+        script.await(
+                "the child misses it",
+                () -> first.report().damagedFiles().stream().anyMatch(name -> name.startsWith(CHILD + "/")));
+
+        first.dataDisk().replace(path, content);
+        script.world.node(3).start();
+        script.await(
+                "the child has it", () -> attemptFiles(script, CHILD).stream().allMatch(files -> files > 0));
+        script.end();
+    }
+
+    @Test
+    void theColdMoverHearsOfEachInheritedFile() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        sealAfter(script, 1);
+        HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
+        ColdProgress progress = new ColdProgress(script.world.node(1).dataDisk(), CHILD);
+        progress.write(new ColdProgress.Position(script.world.spec().firstPeriod() + 1, 1));
+
+        warm.open();
+        script.operator.awaitEnd();
+
+        assertThat(progress.arrivals()).anyMatch(name -> name.startsWith("attempts-" + PARENT));
     }
 
     @ParameterizedTest

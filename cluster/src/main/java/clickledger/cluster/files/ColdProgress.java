@@ -35,7 +35,7 @@ public record ColdProgress(Disk disk, ShardId shard) {
 
     /** The names of the files that have arrived, and have not been {@link #settle settled}. */
     public List<String> arrivals() throws IOException {
-        return disk.list(notePath("")).stream()
+        return disk.list(notesPath()).stream()
                 .filter(name -> !name.endsWith(".draft"))
                 .toList();
     }
@@ -66,6 +66,10 @@ public record ColdProgress(Disk disk, ShardId shard) {
     }
 
     private String notePath(String name) {
-        return shard + "/moving/arrived/" + name;
+        return notesPath() + "/" + name;
+    }
+
+    private String notesPath() {
+        return shard + "/moving/arrived";
     }
 }

@@ -88,23 +88,25 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
 
     /** Tries each replica in reach, {@code preferredNode} first. */
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
-        ColdProgress cold = new ColdProgress(folder.disk(), folder.shard());
         return borrowFromAny(file, preferredNode)
                 .thenCompose(search ->
                         search.copied() ? CompletableFuture.completedFuture(search) : borrowFromKin(file, search))
-                .thenCompose(search -> !search.copied()
-                        ? CompletableFuture.completedFuture(search)
-                        : services.loop().blocking(() -> {
-                            if (ArchiveNames.segmentOf(file.name()).isPresent()) {
-                                // A checkpoint names it, so it is listed.
-                                store.keepForEver(file.name());
-                            }
-                            var _ = cold.noteArrival(file);
-                            return search;
-                        }));
+                .thenCompose(search -> search.copied()
+                        ? admit(file).thenApply(_ -> search)
+                        : CompletableFuture.completedFuture(search));
     }
 
-    /** The same, for a store that is not the replica's folder. So this node may be the preferred one. */
+    /** Must follow whenever a file that a checkpoint names has been copied or linked into the replica's folder. */
+    CompletableFuture<Done> admit(FileRef file) {
+        return services.loop().blocking(() -> {
+            if (ArchiveNames.segmentOf(file.name()).isPresent()) {
+                store.keepForEver(file.name());
+            }
+            return new ColdProgress(folder.disk(), folder.shard()).noteArrival(file);
+        });
+    }
+
+    /** As {@link #copyFromAny}, for a store that is not the replica's folder. So this node may be the preferred one. */
     CompletableFuture<Search> borrowFromAny(FileRef file, int preferredNode) {
         CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
         Stream<Integer> self = Stream.of(preferredNode).filter(node -> node == services.self());

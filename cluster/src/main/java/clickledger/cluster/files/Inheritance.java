@@ -16,9 +16,11 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -46,10 +48,11 @@ public final class Inheritance {
 
     private String sweptBefore = "";
     private boolean hasDeletedSeeds;
+    private boolean lacksFiles;
     private boolean hasParent;
 
-    /** Only for the little that a warm replica lacks after the fence. */
-    private boolean mayUseReserve;
+    /** It then lacks little, and may use the reserve for that. */
+    private boolean isWarmAndFenced;
 
     Inheritance(RunScope run, Disk.Store store, FileCopier own) {
         this.store = store;
@@ -76,7 +79,7 @@ public final class Inheritance {
         return run.inFolder(() -> run.loop
                 .blocking(() -> urgent && new ParentMark(folder).wasSetBeforeFence(parent))
                 .thenCompose(isWarm -> {
-                    mayUseReserve = isWarm;
+                    isWarmAndFenced = isWarm;
                     // Links take no room, but the shard's own files will.
                     return urgent ? Steps.done() : requireRoom(0);
                 })
@@ -128,7 +131,7 @@ public final class Inheritance {
         FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, pace));
         walk.isCopying = true;
         walk.filesAtOnce = FILES_OF_A_ROLL;
-        return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named.file(), urgent))
+        return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named, urgent))
                 .thenApply(_ -> walk.lostFiles());
     }
 
@@ -153,6 +156,10 @@ public final class Inheritance {
     }
 
     private CompletableFuture<Done> sweep() {
+        if (lacksFiles && folder.checkpoint() != null) {
+            lacksFiles = false;
+            run.files.markAllUnverified();
+        }
         String first = folder.listedFiles().stream()
                 .filter(CheckpointPart::isPart)
                 .map(FileRef::name)
@@ -175,12 +182,24 @@ public final class Inheritance {
                 List<FileRef> named = CheckpointPart.namedIn(
                         part, folder.disk().read(folder.pathOf(part)).orElseThrow());
                 if (named.stream().noneMatch(file -> ArchiveNames.isStoredBy(folder.shard(), file.name()))) {
-                    named.forEach(file -> store.delete(file.name()));
+                    withoutThoseStillNamed(named).forEach(file -> store.delete(file.name()));
                     store.delete(part);
                 }
             }
         }
         return Done.DONE;
+    }
+
+    /** A recount's file that was logged twice may be named by a later day too. */
+    private Set<FileRef> withoutThoseStillNamed(List<FileRef> files) {
+        Set<FileRef> rest = new LinkedHashSet<>(files);
+        for (FileRef listed : folder.listedFiles()) {
+            rest.remove(listed);
+            if (CheckpointPart.isPart(listed)) {
+                CheckpointPart.namedByIfSound(store, listed).orElse(List.of()).forEach(rest::remove);
+            }
+        }
+        return rest;
     }
 
     /** A file from before a restart was checked when it came. As at a start, it is read again only once a reader has met damage. */
@@ -191,30 +210,31 @@ public final class Inheritance {
     }
 
     /** Siblings warm side by side, so one that finds another fetching a file waits for that, unless clicks wait for it. */
-    private CompletableFuture<Boolean> fetch(FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
+    private CompletableFuture<Boolean> fetch(
+            FileCopier parents, List<ShardFolder> kin, NamedFile named, boolean urgent) {
+        FileRef file = named.file();
         Map<FileRef, CompletableFuture<ShardFolder>> underWay = own.services().inheriting();
         CompletableFuture<ShardFolder> bySibling = urgent ? null : underWay.get(file);
         if (bySibling != null) {
-            return bySibling.thenCompose(sibling -> linkOrCopy(parents, List.of(sibling), file, false));
+            return bySibling.thenCompose(sibling -> linkOrCopy(parents, List.of(sibling), named, false));
         }
         CompletableFuture<ShardFolder> ended = new CompletableFuture<>();
         underWay.put(file, ended);
-        return linkOrCopy(parents, kin, file, urgent).whenComplete((_, _) -> {
+        return linkOrCopy(parents, kin, named, urgent).whenComplete((_, _) -> {
             var _ = underWay.remove(file, ended);
             ended.complete(folder);
         });
     }
 
     private CompletableFuture<Boolean> linkOrCopy(
-            FileCopier parents, List<ShardFolder> kin, FileRef file, boolean urgent) {
+            FileCopier parents, List<ShardFolder> kin, NamedFile named, boolean urgent) {
+        FileRef file = named.file();
         return link(kin, file, parents.pace())
-                .thenCompose(linked -> linked ? CompletableFuture.completedFuture(true) : copy(parents, file, urgent))
-                .thenCompose(here -> run.loop.blocking(() -> {
-                    if (here && ArchiveNames.segmentOf(file.name()).isPresent()) {
-                        store.keepForEver(file.name());
-                    }
-                    return here;
-                }));
+                .thenCompose(linked -> linked ? admit(file) : copy(parents, named, urgent));
+    }
+
+    private CompletableFuture<Boolean> admit(FileRef file) {
+        return own.admit(file).thenApply(_ -> true);
     }
 
     /** Where this node has the parent or a sibling too, the child's file takes no room. */
@@ -232,7 +252,7 @@ public final class Inheritance {
     }
 
     private CompletableFuture<Done> requireRoom(long bytes) {
-        return mayUseReserve
+        return isWarmAndFenced
                 ? Steps.done()
                 : run.loop
                         .blocking(() -> own.services().space().canSpare(bytes))
@@ -247,13 +267,35 @@ public final class Inheritance {
                         });
     }
 
-    private CompletableFuture<Boolean> copy(FileCopier parents, FileRef file, boolean urgent) {
+    private CompletableFuture<Boolean> copy(FileCopier parents, NamedFile named, boolean urgent) {
+        FileRef file = named.file();
+        ShardId parent = parents.folder().shard();
         return requireRoom(file.sizeBytes())
-                .thenCompose(_ ->
-                        parents.borrowFromAny(file, firstSource(parents.folder().shard(), file, urgent)))
-                .thenCompose(search ->
-                        search.copied() ? CompletableFuture.completedFuture(search) : own.borrowFromAny(file, 0))
-                .thenApply(FileCopier.Search::copied);
+                .thenCompose(_ -> parents.borrowFromAny(file, firstSource(parent, file, urgent)))
+                .thenCompose(ofParent -> ofParent.copied()
+                        ? admit(file)
+                        : own.borrowFromAny(file, 0)
+                                .thenCompose(ofChild -> ofChild.copied()
+                                        ? admit(file)
+                                        : CompletableFuture.completedFuture(doWithout(named, parent, ofParent))));
+    }
+
+    /**
+     * Says whether the parent serves without this file of a closed day, so that the child may too. All its voters must say so before the
+     * fence. After it a majority will do for a replica that was there before, since any node may be down by then.
+     */
+    private boolean doWithout(NamedFile named, ShardId parent, FileCopier.Search search) {
+        boolean isLost = !named.file().equals(named.listed())
+                && !search.away()
+                && own.services().peers().replicas(parent).values().stream()
+                        .filter(ReplicaReport::leading)
+                        .map(ReplicaReport::voters)
+                        .anyMatch(voters -> voters.stream()
+                                        .filter(search.lacking()::contains)
+                                        .count()
+                                >= (isWarmAndFenced ? voters.size() / 2 + 1 : voters.size()));
+        lacksFiles |= isLost;
+        return isLost;
     }
 
     /** Otherwise all children would copy from the node with the lowest id. A replica that only stores gets the newest files late. */

@@ -28,7 +28,8 @@ record ParentMark(ShardFolder folder) {
                     || (!hasFenced && others.stream().anyMatch(mark -> mark.endsWith(FENCED)))) {
                 throw new Refusal(Refusal.Code.CONFLICT, folder.shard() + " is taking over its click ids");
             }
-            disk.list(ShardFolder.filesOf(folder.shard())).forEach(store::delete);
+            store.list().forEach(store::delete);
+            new ColdProgress(disk, folder.shard()).delete();
             disk.delete(path());
         }
         String mark = path() + "/" + parent + (hasFenced ? FENCED : "");

@@ -282,6 +282,7 @@ public final class RaftHost implements ReplicaHost {
         every(CHECK_MS, this::check);
         every(1000, this::findLostReplicas);
         every(1000, this::divideMemory);
+        every(UnfoundedLogs.CHECK_MS, () -> UnfoundedLogs.check(services, keepers.values()));
         every(500, services.quarantine()::check);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(2000, revival::check);
@@ -340,9 +341,11 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private FoundGroup.Founder found(FoundGroup request) {
-        keep(request.shard(), true).ifPresent(keeper -> keeper.on(new Event.Invited()));
-        RaftMember member =
-                member(request.shard()).orElseThrow(() -> ReplicaInstance.catchingUp(request.shard(), services.self()));
+        Optional<ReplicaKeeper> kept = keep(request.shard(), true);
+        kept.ifPresent(keeper -> keeper.on(new Event.Invited()));
+        RaftMember member = kept.filter(ReplicaKeeper::keepsItsLog)
+                .map(ReplicaKeeper::member)
+                .orElseThrow(() -> ReplicaInstance.catchingUp(request.shard(), services.self()));
         member.found(request.voters());
         if (member.log().lastIndex() < 0) {
             request.voters().stream()

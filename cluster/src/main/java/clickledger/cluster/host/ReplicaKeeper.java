@@ -182,6 +182,11 @@ final class ReplicaKeeper implements FileSource.Holder {
                 || (current != null && current.upkeep.inheritance().hasParent());
     }
 
+    /** False once the log has failed, or the replica is to leave or stop. */
+    boolean keepsItsLog() {
+        return !life.isCancelled();
+    }
+
     void check() {
         MemberWatch current = watch;
         if (current != null && !life.isCancelled()) {

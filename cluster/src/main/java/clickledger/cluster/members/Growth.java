@@ -32,6 +32,8 @@ public record Growth(
         List<Founded> founded,
         long lastPlan,
         @Nullable Plan plan) {
+    public static final int MAX_CLICK_SHARDS_A_NODE = 4;
+
     static final Growth NONE = new Growth(List.of(), 0, List.of(), 0, null);
 
     /** Asks the control shard's leader why the plan's last step failed. */

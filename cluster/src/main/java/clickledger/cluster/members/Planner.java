@@ -21,7 +21,7 @@ public record Planner(ClusterSpec spec, Function<ShardId, List<Integer>> votersB
     }
 
     Roster apply(RosterChange change, Roster before, Room room) {
-        Roster next = change.applyTo(before);
+        Roster next = withoutExcessGrowth(before, change.applyTo(before));
         if (!needsPlan(before, next)) {
             return next;
         }
@@ -33,6 +33,17 @@ public record Planner(ClusterSpec spec, Function<ShardId, List<Integer>> votersB
         Rebalancing rebalancing =
                 new Rebalancing(Holders.after(before, next.seats(), next.replicas()), resumed, room, forecast);
         return next.placed(rebalancing.plan(targetsOf(from), next.replicas()));
+    }
+
+    /** Shards can't be taken away, so a growth that was meant for more nodes than stay is stopped, not cut to size. */
+    private Roster withoutExcessGrowth(Roster before, Roster next) {
+        int nodes = Roster.staying(next.seats()).size();
+        Growth growth = next.growthOrNone();
+        return nodes < Roster.staying(before.seats()).size()
+                        && growth.wantedShards() > Growth.MAX_CLICK_SHARDS_A_NODE * nodes
+                ? next.with(growth.wanting(next.shardMap(spec).clickShards().size()))
+                        .withVersion(next.version())
+                : next;
     }
 
     static boolean needsPlan(Roster before, Roster next) {

@@ -49,6 +49,8 @@ public final class SimulatedDisk implements Disk {
     private double readErrorRate;
     private double passingErrorRate;
 
+    private final Set<String> storeFolders = new HashSet<>();
+
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
     }
@@ -372,6 +374,10 @@ public final class SimulatedDisk implements Disk {
             int slash = path.indexOf('/', start);
             names.add(path.substring(start, slash < 0 ? path.length() : slash));
         }
+        if (!names.isEmpty() && storeFolders.contains(folder)) {
+            // Where a real store keeps its drafts and markers.
+            names.add(".work");
+        }
         return List.copyOf(names);
     }
 
@@ -415,12 +421,13 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public Store openStore(String folder) {
+        storeFolders.add(folder);
         return new SimulatedStore(this, folder);
     }
 
     @Override
     public FileStore openPlainStore(String folder, String draftsFolder) {
-        return openStore(folder);
+        return new SimulatedStore(this, folder);
     }
 
     @Override

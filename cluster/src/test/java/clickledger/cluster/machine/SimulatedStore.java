@@ -4,6 +4,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Refusal;
+import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -68,7 +69,9 @@ final class SimulatedStore implements Disk.Store {
     @Override
     public List<String> list() {
         try {
-            return disk.list(folder);
+            return disk.list(folder).stream()
+                    .filter(name -> !name.startsWith("."))
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -96,6 +99,6 @@ final class SimulatedStore implements Disk.Store {
     public void close() {}
 
     private String path(String name) {
-        return folder + "/" + name;
+        return folder + "/" + DiskFileStore.requireFileName(name);
     }
 }

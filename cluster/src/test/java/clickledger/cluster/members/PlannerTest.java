@@ -53,6 +53,17 @@ class PlannerTest {
         assertThat(five.targets()).allMatch(target -> target.nodes().equals(List.of(1, 2, 3, 4, 5)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"13, 0", "12, 9"})
+    void aRemovalStopsAGrowthThatIsTooLargeForTheNodesThatStay(int wanted, int shardsToCome) {
+        Roster five = Plans.make(add(4, 5, 5, wanted), founded(3, 5));
+
+        Roster undone = Plans.make(new RosterChange.Remove(List.of(4, 5)), five);
+
+        assertThat(undone.growthOrNone().forecast(ShardMap.initial(3, 12))).hasSize(shardsToCome);
+        assertThat(undone.version()).isEqualTo(five.version() + 1);
+    }
+
     @Test
     void addsAllOrNone() {
         RosterChange.Add twin = new RosterChange.Add("twin:1", "", null);

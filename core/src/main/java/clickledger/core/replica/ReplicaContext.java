@@ -107,7 +107,7 @@ public interface ReplicaContext extends Mends {
 
     /**
      * Copies those of a checkpoint's files into {@link #files} that are not there yet, from any replica of the parent or of this shard.
-     * It answers with those that none of them gave.
+     * It answers with those that none of them gave, but for files of closed days that the parent has lost too.
      *
      * @param urgent whether the parent has fenced. It then keeps the files whatever it is asked later. If it began to copy before, it
      *     may also use the disk's reserve

@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Adds, drains, removes and replaces nodes. A change is answered once it is decided; the replicas move afterwards. */
 public final class NodeRoutes {
     /** Each costs CPU, and none can be taken away again. */
-    private static final int MAX_CLICK_SHARDS_A_NODE = 4;
-
     private static final Pattern URL = Pattern.compile("https?://[\\w.:\\[\\]-]{1,255}");
+
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
 
     private final NodeServices node;
@@ -240,11 +239,11 @@ public final class NodeRoutes {
 
     private int checkedShards(@Nullable Integer shards, Roster roster, long activeNodes) {
         int present = roster.shardMap(node.spec()).clickShards().size();
-        int most = Math.clamp(MAX_CLICK_SHARDS_A_NODE * activeNodes, present, Partitions.COUNT);
+        int most = Math.clamp(Growth.MAX_CLICK_SHARDS_A_NODE * activeNodes, present, Partitions.COUNT);
         if (shards == null || shards < present || shards > most) {
             throw Problem.invalid(
                     "click_shards must be from " + present + " to " + most + ": shards can't be taken away, and "
-                            + MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
+                            + Growth.MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
         }
         return shards;
     }

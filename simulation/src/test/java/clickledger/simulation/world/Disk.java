@@ -55,7 +55,9 @@ public final class Disk {
 
             @Override
             public List<String> list() {
-                return with(now -> now.list(shard + "/files"));
+                return with(now -> now.list(shard + "/files").stream()
+                        .filter(name -> !name.startsWith("."))
+                        .toList());
             }
 
             @Override

@@ -256,10 +256,14 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     }
 
     private Path path(String name) {
+        return directory.resolve(requireFileName(name));
+    }
+
+    public static String requireFileName(String name) {
         if (!FILE_NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("not a file name: " + name);
         }
-        return directory.resolve(name);
+        return name;
     }
 
     private Opened open(String name) {
