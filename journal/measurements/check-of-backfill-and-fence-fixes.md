@@ -11,6 +11,7 @@ It found that [the search for a stuck id refuses other tokens' clicks](../bugs/2
 | Eight growths of four nodes, with a backlog sent again in each. Once two nodes had the seed's file: a kill, an emptied node, and three kills of all. During the warming: an emptied node, a drain, and a death with its removal | All ended. The day sealed with exactly 24,000 clicks. The growth named the dead node that it waited for |
 | A lone node that 0.4.0 had left in K102, started on the fix, killed once it served, and started on 0.4.0 | Both releases confirmed all of 100 clicks |
 | An id with 6 million attempts, a waiting void and a backfilled row, under live traffic, with heaps of 1 GB, on formats 3 and 4. Each of three nodes was killed in turn | No node ended by itself. The backfill took 9 and 11 s |
+| A third random history, of 11 days, on a draft of the fix of K101 | All 4,500 lookups and 1,515 previewed rows agreed with the model. Only the 246 ties were `unread`. Stories, `void --preview` and nodes of 0.4.0 were not tried |
 
 A first history differed from the model after each growth. The fence moves a manual clock by a millisecond, which made clicks of exactly 24 h too old. The later ones kept their stamps off the borders.
 
@@ -23,7 +24,7 @@ A first history differed from the model after each growth. The fence moves a man
 
 ## Not run, and leads
 
-- The fixes of K99 to K101 had not landed. That of K98 was only read.
+- The fixes of K99 and K100 had not landed. That of K98 was only read.
 - A cluster of several nodes stuck in K102, and a node of 0.4.0 that meets the stand-in before any replica has a checkpoint.
 - Two of the kills of all nodes were to be followed by a deleted or damaged seed. The run did not show that a replica then needed that file.
 - Old voids take two searches in a row. If the first outlasts a minute and its answers are pushed out of the 10,000 that are kept, the second may be dropped each time.
