@@ -94,7 +94,13 @@ class BucketTest {
                                 .err())
                         .contains("accept the gap");
                 backlog.forEach(request -> store(client, request.clicks));
+                String lostDay = LocalDate.ofInstant(Instant.now().plus(OUTAGE).minusSeconds(5), ZoneOffset.UTC)
+                        .toString();
+                assertThat(client.get("/v1/gap").required("superseded_periods").toString())
+                        .contains(lostDay);
                 clickledger("gap --accept", through, "--dir", restored).succeeded();
+                assertThat(client.get("/v1/gap").required("superseded_periods").toString())
+                        .contains(lostDay);
                 clickledger("clock --confirm", Instant.now().plus(OUTAGE), "--dir", restored)
                         .succeeded();
 

@@ -77,6 +77,47 @@ class ClockLeapTest {
     }
 
     @Test
+    void aCreditForADayThatOnlyTheWallClockHasReachedWaits() throws IOException {
+        try (var _ = start(true)) {
+            awaitAnswer(Instant.now(), "accepted");
+            shift = LEAP;
+            LocalDate reached = LocalDate.now(ZoneOffset.UTC).plusDays(2);
+
+            eventually().until(() -> sendCredit(reached.plusDays(9)).contains("in_future"));
+            assertThat(eventually().until(() -> sendCredit(reached), answer -> answer.contains("service_period")))
+                    .contains("clickledger clock")
+                    .doesNotContain("in_future");
+
+            eventually()
+                    .untilAsserted(() -> run(
+                                    "clock",
+                                    "--confirm",
+                                    Instant.now().plus(LEAP).toString())
+                            .succeeded());
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(sendCredit(reached)).containsPattern("\"(accepted|duplicates?)\": ?1"));
+        }
+    }
+
+    private String sendCredit(LocalDate day) {
+        Map<String, Object> credit = Map.of(
+                "credit_id",
+                "for-" + day,
+                "advertiser_id",
+                1,
+                "amount_micros",
+                1_000_000,
+                "kind",
+                "pricing",
+                "reason",
+                "wrong bid",
+                "service_period",
+                day.toString());
+        return new String(client.request("POST", "/v1/credits", List.of(credit)).body(), StandardCharsets.UTF_8);
+    }
+
+    @Test
     void nothingFollowsALeapThoughEveryConfigurationFolderHasLostItsTime() throws IOException {
         try (EmbeddedCluster cluster = start(true)) {
             String today = LocalDate.now(ZoneOffset.UTC).toString();

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What a restored cluster may lack: whatever the old one confirmed from {@code completeThroughMs} on.
  *
  * @param acceptedBy the name of the operator's token; until there is one, nothing is sealed
- * @param acceptedAtMs by then the old cluster had stopped. Null if it is not accepted, or was by a release that kept no time
+ * @param acceptedAtMs by then the old cluster had stopped, so it is the wall clock's time if the cluster's lagged. Null if
+ *     it is not accepted, or was by a release that kept no time
  */
 @Format("gap")
 public record Gap(

@@ -27,13 +27,13 @@ public final class GapKeeper implements Concern {
             @Nullable Gap gap, @Since(1) @Nullable List<Gap> earlier) {}
 
     private final ControlContext control;
-    private final LongSupplier nowMs;
+    private final LongSupplier worldMs;
     private final List<Gap> earlier;
     private @Nullable Gap gap;
 
-    public GapKeeper(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {
+    public GapKeeper(ControlContext control, byte @Nullable [] saved, LongSupplier worldMs) {
         this.control = control;
-        this.nowMs = nowMs;
+        this.worldMs = worldMs;
         Saved loaded = load(saved);
         gap = loaded.gap();
         earlier = Objects.requireNonNullElse(loaded.earlier(), List.of());
@@ -94,7 +94,7 @@ public final class GapKeeper implements Concern {
         if (accept.completeThroughMs() != open.completeThroughMs()) {
             throw new Refusal(Refusal.Code.CONFLICT, "that is not the time up to which the backup is complete");
         }
-        return new Gap(open.oldClusterId(), open.completeThroughMs(), accept.by(), nowMs.getAsLong());
+        return new Gap(open.oldClusterId(), open.completeThroughMs(), accept.by(), worldMs.getAsLong());
     }
 
     private Gap requireGap() {

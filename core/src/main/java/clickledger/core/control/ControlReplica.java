@@ -75,9 +75,9 @@ public final class ControlReplica implements Replica {
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         GapKeeper gap =
-                add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
-        CreditKeeper credits = add(
-                CreditKeeper.NAME, saved, (control, state) -> new CreditKeeper(control, state, clock::nowMsOrRefuse));
+                add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::worldMsOrRefuse));
+        CreditKeeper credits =
+                add(CreditKeeper.NAME, saved, (control, state) -> new CreditKeeper(control, state, clock));
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap, credits));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
         add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes));

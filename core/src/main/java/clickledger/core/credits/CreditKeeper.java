@@ -24,11 +24,11 @@ import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.time.ClusterClock;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard's ledger of credits and charges. One log orders them all, so an id is unique among all advertisers. */
@@ -53,7 +53,7 @@ public final class CreditKeeper implements Concern {
 
     private final ControlContext control;
     private final ReplicaContext context;
-    private final LongSupplier nowMs;
+    private final ClusterClock clock;
     private final CreditStore store;
     private final CreditIntake intake;
     private final FairQueue queries;
@@ -62,10 +62,10 @@ public final class CreditKeeper implements Concern {
     /** The latest cut that this replica has passed as leader. Those from before the end of an upgrade are not in the log. */
     private long passedCutMs = Long.MIN_VALUE;
 
-    public CreditKeeper(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {
+    public CreditKeeper(ControlContext control, byte @Nullable [] saved, ClusterClock clock) {
         this.control = control;
         this.context = control.replica();
-        this.nowMs = nowMs;
+        this.clock = clock;
         store = new CreditStore(context, CreditBook.decode(saved));
         intake = new CreditIntake(control, store, this::nextStampMs);
         queries = new FairQueue(context.loop(), TURNS);
@@ -142,7 +142,10 @@ public final class CreditKeeper implements Concern {
     @Override
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case Store write -> write.preview() ? preview(write) : intake.add(write);
+            case Store write ->
+                clock.lagMs() == 0
+                        ? judge(write)
+                        : control.read(() -> requireTimely(write)).thenCompose(this::judge);
             case Find(String caller, String creditId) ->
                 context.readBarrier()
                         .thenCompose(_ -> query(
@@ -158,8 +161,30 @@ public final class CreditKeeper implements Concern {
         };
     }
 
+    private CompletableFuture<CreditRequests.Outcomes> judge(Store write) {
+        return write.preview() ? preview(write) : intake.add(write);
+    }
+
+    /** A day that has begun by the wall clock alone may well be right, so it is not rejected for good. Its request waits whole. */
+    private Store requireTimely(Store write) {
+        BillingCalendar calendar = context.spec().calendar();
+        int today = calendar.periodOf(nextStampMs());
+        int worldDay = calendar.periodOf(clock.worldMsOrRefuse());
+        if (worldDay > today
+                && Credit.unpack(write.credits()).stream()
+                        .map(Credit::servicePeriod)
+                        .anyMatch(day -> day != null && day > today && day <= worldDay)) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "a service_period is ahead of the cluster time, which is behind the machines' clocks;"
+                            + " send it again, and have an operator run: clickledger clock");
+        }
+        return write;
+    }
+
     private long nextStampMs() {
-        return Math.max(nowMs.getAsLong(), Math.max(passedCutMs, store.book().floorMs()));
+        return Math.max(
+                clock.nowMsOrRefuse(), Math.max(passedCutMs, store.book().floorMs()));
     }
 
     private CompletableFuture<CreditRequests.Outcomes> preview(Store request) {

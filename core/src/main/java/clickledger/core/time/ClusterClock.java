@@ -57,6 +57,16 @@ public final class ClusterClock implements Concern {
                 new Refusal(Refusal.Code.UNAVAILABLE, "the control leader's clock differs from the other nodes'"));
     }
 
+    /** The latest that the time may be in the world. After an outage or a restore, the cluster time is behind that. */
+    public long worldMsOrRefuse() {
+        // In this order, a leap between the two can only make the sum later.
+        return lagMs() + nowMsOrRefuse();
+    }
+
+    public long lagMs() {
+        return replica.spec().manualClock() ? 0 : replica.clockLagMs();
+    }
+
     @Override
     public Object apply(Object entry) {
         manualMs = Math.max(manualMs, ((Time) entry).nowMs());

@@ -1,6 +1,7 @@
 package clickledger.server.admin;
 
 import clickledger.cluster.files.RemoteReplica;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.Wire;
@@ -146,9 +147,8 @@ public final class BackupRoutes {
 
     private CompletableFuture<GapView> view(Gap gap) {
         Long acceptedAtMs = gap.acceptedAtMs();
-        CompletableFuture<Long> oldClusterStoppedByMs = acceptedAtMs != null
-                ? CompletableFuture.completedFuture(acceptedAtMs)
-                : node.ask(ShardId.CONTROL, new GetClusterTime()).thenApply(GetClusterTime.Now::nowMs);
+        CompletableFuture<Long> oldClusterStoppedByMs =
+                acceptedAtMs != null ? CompletableFuture.completedFuture(acceptedAtMs) : worldMs();
         return node.ask(ShardId.CONTROL, new GetFirstOwnPeriod())
                 .thenCombine(
                         oldClusterStoppedByMs,
@@ -168,6 +168,16 @@ public final class BackupRoutes {
                                                         + 1)
                                         .mapToObj(LocalDate::ofEpochDay)
                                         .toList()));
+    }
+
+    private CompletableFuture<Long> worldMs() {
+        CompletableFuture<Long> nowMs =
+                node.ask(ShardId.CONTROL, new GetClusterTime()).thenApply(GetClusterTime.Now::nowMs);
+        return node.spec().manualClock()
+                ? nowMs
+                : nowMs.thenCombine(
+                        node.shards().callNode(node.self(), new ClockStatus.Read(), NodeServices.READ_TIMEOUT_MS),
+                        (timeMs, clock) -> Math.max(timeMs, clock.wallMs()));
     }
 
     private static Reply cbor(Object value) {
