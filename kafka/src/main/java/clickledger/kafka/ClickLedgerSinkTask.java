@@ -10,22 +10,28 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends one batch at a time, which keeps a partition's order. A record is settled once it is confirmed or a dead letter. */
 @SuppressWarnings("NullAway.Init") // Connect calls start first.
 public final class ClickLedgerSinkTask extends SinkTask {
-    private static final long RETRY_PAUSE_MS = 500;
+    private static final Logger LOG = LoggerFactory.getLogger(ClickLedgerSinkTask.class);
 
     private final Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>();
-    private final Set<Position> awaitingRetry = new HashSet<>();
+
+    /** The offsets of settled records that will be read again, since one before them is not confirmed. */
+    private final Map<TopicPartition, NavigableSet<Long>> settledAhead = new HashMap<>();
+
     private Batch.Kind kind;
     private FieldMapping mapping;
     private Rejections rejections;
@@ -54,44 +60,53 @@ public final class ClickLedgerSinkTask extends SinkTask {
         client = settings.client().open();
     }
 
+    /**
+     * A partition with an unconfirmed record is read again from there, which gives the others their turn. If Connect put
+     * the same records again instead, one partition could pull a lagging cluster's time a day past the others.
+     */
     @Override
     public void put(Collection<SinkRecord> records) {
-        requireRetried(records);
-        try {
-            settle(records);
-        } catch (RetriableException e) {
-            records.stream().map(Position::of).forEach(awaitingRetry::add);
-            throw e;
+        Set<Position> unconfirmed =
+                settle(records.stream().filter(record -> !isSettled(record)).toList());
+        Map<TopicPartition, Long> rewound = new HashMap<>();
+        for (SinkRecord record : records) {
+            Position at = Position.of(record);
+            if (unconfirmed.contains(at)) {
+                rewound.putIfAbsent(at.partition, at.offset);
+            } else if (rewound.containsKey(at.partition)) {
+                settledAhead
+                        .computeIfAbsent(at.partition, partition -> new TreeSet<>())
+                        .add(at.offset);
+            } else {
+                settled.put(at.partition, new OffsetAndMetadata(at.offset + 1));
+            }
         }
-        records.stream()
-                .map(Position::of)
-                .forEach(at -> settled.put(at.partition, new OffsetAndMetadata(at.offset + 1)));
-    }
-
-    /**
-     * Connect drops a revoked partition's waiting records by their topic after the transforms. So it may drop those of a
-     * partition that stays, and the next commit would pass them.
-     */
-    private void requireRetried(Collection<SinkRecord> records) {
-        if (awaitingRetry.isEmpty() || records.isEmpty()) {
-            return;
-        }
-        records.stream().map(Position::of).forEach(awaitingRetry::remove);
-        if (!awaitingRetry.isEmpty()) {
-            throw new ConnectException("Connect dropped unconfirmed records in a rebalance; restart the task to read"
-                    + " them again, and remove any transform that changes a record's topic or partition");
+        settledAhead.forEach((partition, offsets) -> {
+            OffsetAndMetadata next = settled.get(partition);
+            offsets.headSet(next == null ? 0 : next.offset()).clear();
+        });
+        settledAhead.values().removeIf(Set::isEmpty);
+        if (!rewound.isEmpty()) {
+            context.offset(rewound);
         }
     }
 
-    private void settle(Collection<SinkRecord> records) {
+    private boolean isSettled(SinkRecord record) {
+        Set<Long> offsets = settledAhead.isEmpty() ? null : settledAhead.get(Position.of(record).partition);
+        return offsets != null && offsets.contains(record.originalKafkaOffset());
+    }
+
+    /** Returns the records that are neither confirmed nor dead letters. */
+    private Set<Position> settle(List<SinkRecord> records) {
         Batch.Builder batch = new Batch.Builder(kind);
         List<SinkRecord> inBatch = new ArrayList<>();
         List<Rejection> rejected = new ArrayList<>();
+        Set<Position> unconfirmed = new HashSet<>();
         for (SinkRecord record : records) {
             try {
                 byte[] item = mapping.toItem(record.value());
                 if (!batch.hasRoomFor(item.length)) {
-                    rejected.addAll(send(batch.build(), inBatch));
+                    send(batch.build(), inBatch, rejected, unconfirmed);
                     inBatch.clear();
                 }
                 batch.addJson(item, 0, item.length);
@@ -100,35 +115,41 @@ public final class ClickLedgerSinkTask extends SinkTask {
                 rejected.add(new Rejection(record, why));
             }
         }
-        rejected.addAll(send(batch.build(), inBatch));
-        // Only now, or each try during an outage would write the same dead letters again.
+        send(batch.build(), inBatch, rejected, unconfirmed);
         rejections.keep(rejected);
+        return unconfirmed;
     }
 
-    /** Returns the rejected records, once all others are confirmed. */
-    private List<Rejection> send(Batch batch, List<SinkRecord> records) {
+    /** Adds each record that is not confirmed to one of the two. No batch overtakes an unconfirmed record. */
+    private void send(Batch batch, List<SinkRecord> records, List<Rejection> rejected, Set<Position> unconfirmed) {
+        if (!unconfirmed.isEmpty()) {
+            records.stream().map(Position::of).forEach(unconfirmed::add);
+            return;
+        }
         List<Outcome> outcomes;
         try {
             outcomes = client.send(batch).join().outcomes();
         } catch (CompletionException e) {
             throw new ConnectException("the cluster refused the request; " + e.getMessage(), e);
         }
-        List<Rejection> rejected = new ArrayList<>();
         for (int i = 0; i < records.size(); i++) {
             Outcome outcome = outcomes.get(i);
             if (outcome.status() == Outcome.Status.REJECTED) {
                 var why = new RejectedException(String.valueOf(outcome.code()), String.valueOf(outcome.detail()));
                 rejected.add(new Rejection(records.get(i), why));
             } else if (!outcome.confirmed()) {
-                context.timeout(RETRY_PAUSE_MS);
-                throw new RetriableException("records are not confirmed, and will be sent again; " + outcome.code()
-                        + ": " + outcome.detail());
+                if (unconfirmed.isEmpty()) {
+                    LOG.error(
+                            "records are not confirmed, and will be sent again; {}: {}",
+                            outcome.code(),
+                            outcome.detail());
+                }
+                unconfirmed.add(Position.of(records.get(i)));
             }
         }
-        return rejected;
     }
 
-    /** Connect's own offsets won't do: after a rebalance during a retry, they are past records that were never confirmed. */
+    /** Connect's own offsets won't do: until it has rewound, they are past records that were never confirmed. */
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> consumed) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(settled);
@@ -145,7 +166,7 @@ public final class ClickLedgerSinkTask extends SinkTask {
     @Override
     public void close(Collection<TopicPartition> partitions) {
         partitions.forEach(settled::remove);
-        awaitingRetry.removeIf(position -> partitions.contains(position.partition));
+        partitions.forEach(settledAhead::remove);
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,7 +27,6 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -45,6 +45,8 @@ class ClickLedgerSinkTaskTest {
     private final ClickLedgerSinkTask task = new ClickLedgerSinkTask();
     private final Map<String, String> settings = new HashMap<>();
     private final List<String> deadLetters = new ArrayList<>();
+    private final List<Object> rewinds = new ArrayList<>();
+    private final List<String> received = new CopyOnWriteArrayList<>();
     private boolean brokerRefuses;
     private int writesThatEndAtOnce;
     private HttpServer node;
@@ -77,9 +79,12 @@ class ClickLedgerSinkTaskTest {
             return writesThatEndAtOnce-- > 0 ? CompletableFuture.completedFuture(null) : new WriteUnderWay();
         };
         task.initialize((SinkTaskContext) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {SinkTaskContext.class},
-                (_, method, _) -> method.getName().equals("errantRecordReporter") ? reporter : null));
+                getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("offset")) {
+                        rewinds.add(arguments[0]);
+                    }
+                    return method.getName().equals("errantRecordReporter") ? reporter : null;
+                }));
     }
 
     @AfterEach
@@ -89,22 +94,23 @@ class ClickLedgerSinkTaskTest {
     }
 
     @Test
-    void anUnconfirmedRecordHoldsBackItsOffsetAndTheDeadLettersBesideIt() {
+    void anUnconfirmedRecordHoldsBackItsOffsetAndIsAllThatIsSentAgain() {
         settings.put("clickledger.timeout.ms", "1000");
         task.start(settings);
         task.put(records("good"));
-        List<SinkRecord> records = records("too_old", "down", "good");
+        List<SinkRecord> records = records("down", "too_old", "fine");
 
-        assertThatThrownBy(() -> task.put(records)).isInstanceOf(RetriableException.class);
-        // As after a rebalance, which takes the records away and leaves Connect's offsets past them.
+        task.put(records);
         task.put(List.of());
+        task.put(records.subList(0, 2));
         assertThat(committable()).containsExactly(1L);
-        assertThat(deadLetters).isEmpty();
+        assertThat(rewinds).containsExactly(Map.of(PARTITION, 1L), Map.of(PARTITION, 1L));
 
         shardIsDown = false;
         task.put(records);
         assertThat(committable()).containsExactly(4L);
-        assertThat(deadLetters).containsExactly("1 too_old: why");
+        assertThat(deadLetters).containsExactly("2 too_old: why");
+        assertThat(received).filteredOn(line -> !line.contains("down")).hasSize(3);
     }
 
     @Test
@@ -167,14 +173,20 @@ class ClickLedgerSinkTaskTest {
     }
 
     @Test
-    void noCommitPassesUnconfirmedRecordsThatConnectDrops() {
-        failToConfirmARecord();
-        task.close(List.of(new TopicPartition("routed", 3)));
+    void onlyThePartitionThatWaitsIsReadAgainWhateverATransformCallsIt() {
+        settings.put("clickledger.timeout.ms", "1000");
+        task.start(settings);
+        task.put(records("good"));
+        SinkRecord down = records("down").getFirst();
+        TopicPartition other = new TopicPartition("clicks", 4);
 
-        assertThatThrownBy(() -> task.put(List.of(record(null))))
-                .isExactlyInstanceOf(ConnectException.class)
-                .hasMessageContaining("dropped unconfirmed records");
-        assertThat(committable()).isEmpty();
+        task.put(List.of(
+                down.newRecord("routed", 0, null, null, null, down.value(), null),
+                new SinkRecord("clicks", 4, null, null, null, Map.of("click_id", "good"), 7)));
+
+        assertThat(rewinds).containsExactly(Map.of(PARTITION, 1L));
+        assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(2), other, new OffsetAndMetadata(8))))
+                .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1), other, new OffsetAndMetadata(8)));
     }
 
     @Test
@@ -189,7 +201,8 @@ class ClickLedgerSinkTaskTest {
     private void failToConfirmARecord() {
         settings.put("clickledger.timeout.ms", "100");
         task.start(settings);
-        assertThatThrownBy(() -> task.put(records("down"))).isInstanceOf(RetriableException.class);
+        task.put(records("down"));
+        assertThat(rewinds).hasSize(1);
     }
 
     @Test
@@ -290,6 +303,7 @@ class ClickLedgerSinkTaskTest {
                 exchange.sendResponseHeaders(401, -1);
                 return;
             }
+            received.addAll(lines);
             List<Map<String, Object>> results = new ArrayList<>();
             for (int i = 0; i < lines.size(); i++) {
                 if (lines.get(i).contains("too_old")) {
