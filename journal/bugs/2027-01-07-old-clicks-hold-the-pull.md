@@ -14,4 +14,7 @@ Watching whether the old clicks themselves advance lost too: their sample jitter
 **Why no rule can do it.** For any length of time, a backlog that gains nothing offers the very clicks that a steady share does. A rule that ends the hold by then loses that backlog, and one that doesn't holds the live clicks.
 Both can't be taken at once: they are over 24 h apart, and a stamp makes only one of them valid. Only the operator knows which it is. `ClockCatchUpTest.aBacklogThatGainsNothingForAnHourStillLosesNothing` has the first hour of the test below, and the opposite demand.
 
+**Looked at again** with [all the rules for a lag](../decisions/2027-01-09-time-after-an-outage.md), and left so: we delay rather than lose. Since a step is now 17.5 h, a steady hundredth that is all of one age holds the time from that age on.
+Stragglers whose ages are spread still do so only from 23.5 h.
+
 **Test.** `ClockCatchUpTest.aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood`, expected to fail.

@@ -23,7 +23,10 @@ public final class ClockCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--confirm", paramLabel = "TIME", description = "The true time, to within 5 min.")
+    @Option(
+            names = "--confirm",
+            paramLabel = "TIME",
+            description = "The true time, to within 5 min. After a restore, also a time on the way there.")
     private @Nullable String confirm;
 
     @Override

@@ -50,6 +50,12 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                 machine,
                 roster,
                 nodes -> roster.current().isQuorum(nodes, Objects.requireNonNull(voters.get())));
+        restoredThroughMs(config)
+                .ifPresent(throughMs -> clock.awaitGap(
+                        throughMs,
+                        () -> !Objects.requireNonNull(voters.get())
+                                .apply(ShardId.CONTROL)
+                                .isEmpty()));
         Peers peers = new Peers(transport, roster.directory(), clock, machine);
         Router router = new Router(transport, peers, machine.loop());
         voters.set(router::votingNodes);
@@ -60,10 +66,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         if (offload != null) {
             offload.follow(router, roster.directory()::allows, machine.loop());
         }
-        restoredThroughMs(config).ifPresent(throughMs -> {
-            clock.awaitGap(throughMs);
-            new GapWatch(clock, router, machine.loop()).ask();
-        });
+        restoredThroughMs(config).ifPresent(_ -> new GapWatch(clock, router, machine.loop()).ask());
         Replication replication = new Replication(peers, router, host);
         Futures.orLog(roster.directory()
                 .shutOut()

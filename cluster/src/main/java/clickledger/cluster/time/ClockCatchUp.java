@@ -7,11 +7,20 @@ import clickledger.core.model.AttemptRows;
 
 /**
  * How far the clicks that a node is offered pull its cluster time: to a goal that they have shown, in steps that make
- * none of them too old. An offset is a time less the monotonic clock.
+ * neither them too old, nor the late clicks that wait behind them. An offset is a time less the monotonic clock.
  */
 final class ClockCatchUp {
-    /** The rest of the day is for senders whose order is not exact. */
-    private static final long MAX_STEP_MS = MAX_AGE_MS - 30 * 60_000;
+    /** How inexact a sender's order may be. */
+    private static final long DISORDER_MS = 30 * 60_000;
+
+    /** A backlog is in the order of arrival, so clicks that are this much older than its front may still follow. */
+    private static final long LATE_MS = 6 * 3_600_000;
+
+    /** How far the time may be past a backlog's front. */
+    static final long MAX_STEP_MS = MAX_AGE_MS - DISORDER_MS - LATE_MS;
+
+    /** Fewer clicks of one time are stragglers, and no backlog's front. */
+    private static final int LEAST_FRONT_CLICKS = 5;
 
     /** A sender that retries this often has its turn before the next step. */
     private static final long STEP_EVERY_MS = 60_000;
@@ -32,16 +41,21 @@ final class ClockCatchUp {
 
     private final boolean local;
     private final EarlyClicks earlyClicks = new EarlyClicks();
+    private final TakenClicks taken = new TakenClicks();
     private final RecentClicks recent = new RecentClicks();
     private final RecentLows tenths = new RecentLows(LONGEST_WAIT_MS);
 
-    /** The times that must stay valid. The cluster time is one, as any node may have refused a click just past it. */
+    /** The valid clicks that are over a step behind the wall clock. */
+    private final RecentClicks old = new RecentClicks();
+
+    /** The event times that must stay valid. */
     private final RecentLows keptValid = new RecentLows(STEP_EVERY_MS);
 
     private long goalOffsetMs = NONE;
     private long longestWaitMs = LONGEST_WAIT_MS;
     private long tenthOffsetMs = NONE;
     private boolean offered;
+    private boolean oldOffered;
     private long onlyEarlySinceMs = NONE;
     private long oldestEarlyOffsetMs;
 
@@ -53,33 +67,36 @@ final class ClockCatchUp {
     /** Attempts past {@code latestMs} are rejected, and say nothing. */
     void note(AttemptRows attempts, long latestMs, long offsetMs, long elapsedMs) {
         long nowMs = elapsedMs + offsetMs;
-        long oldestValidMs = nowMs;
         while (attempts.next()) {
             long timeMs = attempts.eventTimeMs();
             if (timeMs > latestMs) {
                 continue;
             }
-            if (!local) {
-                count(attempts, timeMs > nowMs + MAX_AHEAD_MS, elapsedMs);
-            } else if (timeMs >= nowMs - MAX_AGE_MS) {
-                oldestValidMs = Math.min(oldestValidMs, timeMs);
-                goalOffsetMs = Math.max(goalOffsetMs, timeMs - elapsedMs);
+            offered = true;
+            long hash = earlyClicks.hash(attempts);
+            boolean early = timeMs > nowMs + MAX_AHEAD_MS;
+            if (!early && !taken.add(hash)) {
+                continue;
             }
-        }
-        if (oldestValidMs < nowMs) {
-            keptValid.add(oldestValidMs, elapsedMs);
+            if (!early && timeMs >= nowMs - MAX_AGE_MS && timeMs < latestMs - MAX_STEP_MS) {
+                old.add(timeMs, elapsedMs);
+                oldOffered = true;
+            }
+            if (local) {
+                goalOffsetMs = Math.max(goalOffsetMs, timeMs - elapsedMs);
+            } else {
+                count(hash, timeMs, early, elapsedMs);
+            }
         }
     }
 
     /** Call it with each round of heartbeats. */
     void review(long offsetMs, long elapsedMs) {
-        keptValid.add(elapsedMs + offsetMs, elapsedMs);
-        if (!offered) {
+        keepValid(offsetMs, elapsedMs);
+        if (!offered || local) {
             return;
         }
         offered = false;
-        recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs)
-                .ifPresent(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
         tenthOffsetMs = recent.reachedByATenth().orElse(offsetMs);
         tenths.add(tenthOffsetMs, elapsedMs);
         tenths.stream()
@@ -95,9 +112,8 @@ final class ClockCatchUp {
 
     /** Gives the cluster time's new offset, which is not past the wall clock's unless the old one is. */
     long step(long offsetMs, long wallOffsetMs, long elapsedMs) {
-        keptValid.add(elapsedMs + offsetMs, elapsedMs);
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
-        long nextMs = Math.max(offsetMs, Math.min(goalMs, keptValid.lowest() + MAX_STEP_MS - elapsedMs));
+        long nextMs = Math.max(offsetMs, Math.min(goalMs, farthestMs(offsetMs, elapsedMs) - elapsedMs));
         if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS && tenthOffsetMs <= nextMs + MAX_AHEAD_MS) {
             // The clicks that still wait were less than a tenth, and now count anew.
             clear();
@@ -106,7 +122,21 @@ final class ClockCatchUp {
         return nextMs;
     }
 
-    /** Forgets what the clicks have shown. */
+    /** The latest time to which a leap costs no backlog anything. */
+    long farthestMs(long offsetMs, long elapsedMs) {
+        keepValid(offsetMs, elapsedMs);
+        return keptValid.lowest() + MAX_AGE_MS - DISORDER_MS;
+    }
+
+    /** Call it while there is no lag. */
+    void caughtUp() {
+        taken.clear();
+        if (!local) {
+            clear();
+        }
+    }
+
+    /** Forgets the goal that the clicks have shown. */
     void clear() {
         earlyClicks.clear();
         recent.clear();
@@ -117,12 +147,26 @@ final class ClockCatchUp {
         onlyEarlySinceMs = NONE;
     }
 
-    private void count(AttemptRows attempt, boolean early, long elapsedMs) {
-        offered = true;
-        if (earlyClicks.counts(attempt, early)) {
-            recent.add(attempt.eventTimeMs(), elapsedMs);
+    private void keepValid(long offsetMs, long elapsedMs) {
+        // The cluster time counts as a front, since any node may have refused a click just past it.
+        long oldestMs = offsetMs - LATE_MS;
+        if (oldOffered) {
+            oldOffered = false;
+            double strays = recent.count(elapsedMs) * earlyClicks.weight() / 100.0;
+            long frontMs = old.oldestCrowd(Math.max(strays, LEAST_FRONT_CLICKS), DISORDER_MS, elapsedMs)
+                    .orElse(offsetMs);
+            oldestMs = Math.min(
+                    Math.min(frontMs, offsetMs) - LATE_MS,
+                    old.oldest(strays, elapsedMs).orElse(offsetMs));
         }
-        long eventOffsetMs = attempt.eventTimeMs() - elapsedMs;
+        keptValid.add(elapsedMs + oldestMs, elapsedMs);
+    }
+
+    private void count(long hash, long timeMs, boolean early, long elapsedMs) {
+        if (earlyClicks.counts(hash, early)) {
+            recent.add(timeMs, elapsedMs);
+        }
+        long eventOffsetMs = timeMs - elapsedMs;
         if (!early) {
             onlyEarlySinceMs = NONE;
         } else if (onlyEarlySinceMs == NONE) {

@@ -20,14 +20,19 @@ final class EarlyClicks {
     private final CRC32C crc = new CRC32C();
     private int halvings;
 
-    /** Whether the click is in the sample, and has not been offered too early before. */
-    boolean counts(AttemptRows row, boolean early) {
-        if (!early && hashes.isEmpty() && halvings == 0) {
-            return true;
-        }
+    long hash(AttemptRows row) {
         crc.reset();
         crc.update(row.array(), row.start(), row.idLength());
-        long hash = ((crc.getValue() + 1) * MIXER + row.eventTimeMs()) * MIXER;
+        return ((crc.getValue() + 1) * MIXER + row.eventTimeMs()) * MIXER;
+    }
+
+    /** How many clicks each one in the sample stands for. */
+    long weight() {
+        return 1L << halvings;
+    }
+
+    /** Whether the click is in the sample, and has not been offered too early before. */
+    boolean counts(long hash, boolean early) {
         if (!isSampled(hash)) {
             return false;
         }

@@ -8,11 +8,13 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -58,6 +60,7 @@ public final class NodeClock {
     private long leaptMs;
     private @Nullable Saved saved;
     private @Nullable Long openGapFromMs;
+    private BooleanSupplier isFounded = () -> true;
 
     private long majorityWallOffsetMs;
     private long agreeingWalls;
@@ -112,9 +115,13 @@ public final class NodeClock {
         }
     }
 
-    /** For a restored cluster: until {@link #gapAccepted}, it makes no leap that would cost the clicks from then on. */
-    public synchronized void awaitGap(long completeThroughMs) {
+    /**
+     * For a restored cluster. Its time stands until it is founded, since nothing can be sent again before. Until {@link
+     * #gapAccepted}, it makes no leap that would cost the clicks from the snapshot on.
+     */
+    public synchronized void awaitGap(long completeThroughMs, BooleanSupplier isFounded) {
         openGapFromMs = completeThroughMs;
+        this.isFounded = isFounded;
     }
 
     public synchronized void gapAccepted() {
@@ -140,8 +147,8 @@ public final class NodeClock {
         if (state != State.RUNNING) {
             return;
         }
-        if (majorityWallOffsetMs - offsetMs <= TOLERANCE_MS && !around.local()) {
-            pull.clear();
+        if (majorityWallOffsetMs - offsetMs <= TOLERANCE_MS) {
+            pull.caughtUp();
         }
         pull.review(offsetMs, elapsedMs);
         if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
@@ -210,7 +217,10 @@ public final class NodeClock {
                 leaptMs);
     }
 
-    /** Moves the cluster time to the majority's wall clock, forward or back, if that shows about the given time. */
+    /**
+     * Moves the cluster time to the majority's wall clock, forward or back, if that shows about the given time. While a gap
+     * holds it, it also goes to a given time on the way there.
+     */
     public synchronized ClockStatus confirm(long statedMs) {
         long elapsedMs = elapsedMs();
         adjust(elapsedMs);
@@ -221,26 +231,55 @@ public final class NodeClock {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this node hears no majority whose clocks agree");
         }
         long wallMs = elapsedMs + majorityWallOffsetMs;
+        if (isHeldByGap(elapsedMs)
+                && statedMs >= elapsedMs + offsetMs - ClickRules.MAX_AHEAD_MS
+                && statedMs < wallMs - ClickRules.MAX_AHEAD_MS) {
+            requireGapSurvives(statedMs, elapsedMs);
+            leapTo(Math.max(offsetMs, statedMs - elapsedMs));
+            tick();
+            return status();
+        }
         if (Math.abs(statedMs - wallMs) > ClickRules.MAX_AHEAD_MS) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "the machines' clocks say " + Instant.ofEpochMilli(wallMs) + ", which is over 5 min from "
                             + Instant.ofEpochMilli(statedMs) + "; if they are wrong, set them right instead");
         }
-        // This is worth a retry, since a node hears of the acceptance a moment later.
-        if (isHeldByGap(elapsedMs) && majorityWallOffsetMs - offsetMs > ClickRules.MAX_AHEAD_MS) {
-            throw new Refusal(
-                    Refusal.Code.UNAVAILABLE,
-                    "this cluster was restored, and that leap could make the clicks that it lacks too old;"
-                            + " first have them sent again, and accept the gap with clickledger gap");
-        }
-        leaptMs += Math.max(0, majorityWallOffsetMs - offsetMs);
-        offsetMs = majorityWallOffsetMs;
+        requireGapSurvives(wallMs, elapsedMs);
+        leapTo(majorityWallOffsetMs);
         confirmations++;
         window = PullWindow.CLOSED;
         pull.clear();
         tick();
         return status();
+    }
+
+    /** Only the operator knows that all senders have got as far as the cluster time, so each of its words allows one step. */
+    private void requireGapSurvives(long toMs, long elapsedMs) {
+        if (!isHeldByGap(elapsedMs) || toMs - elapsedMs - offsetMs <= ClickRules.MAX_AHEAD_MS) {
+            return;
+        }
+        long farthestMs = pull.farthestMs(offsetMs, elapsedMs);
+        long wallMs = elapsedMs + majorityWallOffsetMs;
+        // To confirm the machines' time says nothing of the senders, so before any step they may not have begun.
+        boolean skipsReplay = toMs == wallMs
+                && leaptMs == 0
+                && toMs > Objects.requireNonNull(openGapFromMs) + ClockCatchUp.MAX_STEP_MS;
+        // This is worth a retry, since a node hears of the acceptance a moment later.
+        if (toMs > farthestMs || skipsReplay) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "this cluster was restored, and that leap could make the clicks that it lacks too old;"
+                            + " first have them sent again, and accept the gap with clickledger gap. If they get retry,"
+                            + " confirm a time on the way, for now at most "
+                            + Instant.ofEpochMilli(Math.min(farthestMs, wallMs - 2 * ClickRules.MAX_AHEAD_MS))
+                                    .truncatedTo(ChronoUnit.MINUTES));
+        }
+    }
+
+    private void leapTo(long toOffsetMs) {
+        leaptMs += Math.max(0, toOffsetMs - offsetMs);
+        offsetMs = toOffsetMs;
     }
 
     private synchronized void note(ShardId shard, long term, AttemptRows attempts) {
@@ -265,13 +304,14 @@ public final class NodeClock {
 
     private void followPull(long elapsedMs) {
         if (wallsAgree && !isHeldByGap(elapsedMs)) {
-            long toOffsetMs = pull.step(offsetMs, majorityWallOffsetMs, elapsedMs);
-            leaptMs += toOffsetMs - offsetMs;
-            offsetMs = toOffsetMs;
+            leapTo(pull.step(offsetMs, majorityWallOffsetMs, elapsedMs));
         }
     }
 
     private void adjust(long elapsedMs) {
+        if (awaitsFounding()) {
+            offsetMs = Objects.requireNonNull(openGapFromMs) - elapsedMs;
+        }
         List<ClockReading> heard = everyone(elapsedMs);
         watchWallClocks(heard, elapsedMs);
         slew(elapsedMs);
@@ -330,7 +370,9 @@ public final class NodeClock {
             }
         }
         int members = around.members().getAsInt();
-        if (!wallsAgree || (heard.size() < members && elapsedMs - wallsAgreeSinceMs < AWAIT_OTHERS_MS)) {
+        if (awaitsFounding()
+                || !wallsAgree
+                || (heard.size() < members && elapsedMs - wallsAgreeSinceMs < AWAIT_OTHERS_MS)) {
             return;
         }
         confirmations =
@@ -414,6 +456,13 @@ public final class NodeClock {
         List<ClockReading> readings = peers.now(elapsedMs, own.timeMs());
         readings.add(own);
         return readings;
+    }
+
+    private boolean awaitsFounding() {
+        return state == State.STOPPED
+                && saved != null
+                && Objects.equals(openGapFromMs, saved.timeMs())
+                && !isFounded.getAsBoolean();
     }
 
     private ClockReading reading(long elapsedMs) {

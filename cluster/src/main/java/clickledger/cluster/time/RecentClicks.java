@@ -68,12 +68,34 @@ final class RecentClicks {
         return after(samples(Long.MIN_VALUE).reversed(), Math.max(clicks, LEAST_CLICKS) / 10.0);
     }
 
-    /** The offset of the last 10 s' oldest clicks from this one on. A hundredth may be older, as stray dates are. */
-    OptionalLong oldestFrom(long leastOffsetMs, long elapsedMs) {
-        List<Sample> samples = samples(elapsedMs - RECENT_MS).stream()
-                .filter(sample -> sample.offsetMs() >= leastOffsetMs)
-                .toList();
-        return after(samples, samples.stream().mapToDouble(Sample::clicks).sum() / 100);
+    /** How many were offered in the last 10 s. */
+    long count(long elapsedMs) {
+        return slices.stream()
+                .filter(slice -> slice.startMs >= elapsedMs - RECENT_MS)
+                .mapToLong(slice -> slice.clicks)
+                .sum();
+    }
+
+    /** The offset of the last 10 s' oldest click, so many strays aside. */
+    OptionalLong oldest(double strays, long elapsedMs) {
+        return after(samples(elapsedMs - RECENT_MS), strays);
+    }
+
+    /** The oldest offset that has so many of the last 10 s' clicks within the span that it begins. */
+    OptionalLong oldestCrowd(double crowd, long spanMs, long elapsedMs) {
+        List<Sample> samples = samples(elapsedMs - RECENT_MS);
+        int first = 0;
+        double within = 0;
+        for (Sample sample : samples) {
+            within += sample.clicks();
+            while (sample.offsetMs() - samples.get(first).offsetMs() > spanMs) {
+                within -= samples.get(first++).clicks();
+            }
+            if (within >= crowd) {
+                return OptionalLong.of(samples.get(first).offsetMs());
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** Oldest event time first. */

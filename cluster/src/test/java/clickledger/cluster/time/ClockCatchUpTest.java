@@ -83,7 +83,7 @@ class ClockCatchUpTest {
         assertThat(farthestAheadMs).isLessThanOrEqualTo(0);
 
         run(2 * MINUTE, Senders.BUSY);
-        long stepMs = DAY - 30 * MINUTE;
+        long stepMs = 17 * HOUR + 30 * MINUTE;
         assertThat(farthestAheadMs).isBetween(stepMs - 5 * MINUTE, 2 * stepMs);
         for (int minute = 0; minute < 4; minute++) {
             long beforeMs = farthestAheadMs;
@@ -122,6 +122,8 @@ class ClockCatchUpTest {
         assertThat(clocks.box(1).offer(clocks.trueMs - 20 * HOUR, clocks.trueMs, clocks.trueMs + HOUR))
                 .containsExactly(Answer.ACCEPTED, Answer.ACCEPTED, Answer.REJECTED);
 
+        // Both leaps within one minute would be more than a step.
+        clocks.run(2 * MINUTE);
         clocks.boxes.forEach(box -> box.monotonicErrorMs -= 9 * HOUR);
         clocks.trueMs += 9 * HOUR;
         clocks.run(SECOND);

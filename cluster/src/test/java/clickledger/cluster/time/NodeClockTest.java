@@ -59,7 +59,7 @@ class NodeClockTest {
         clocks = Clocks.running(3, local);
         long snapshotMs = clocks.trueMs;
         clocks.outage(outageHours * HOUR);
-        clocks.boxes.forEach(box -> box.clock.awaitGap(snapshotMs));
+        clocks.boxes.forEach(box -> box.clock.awaitGap(snapshotMs, () -> true));
         Runnable liveClicks = () -> clocks.box(1)
                 .offer(LongStream.generate(() -> clocks.trueMs).limit(10).toArray());
 
@@ -71,6 +71,63 @@ class NodeClockTest {
         clocks.boxes.forEach(box -> box.clock.gapAccepted());
         clocks.run(30 * MINUTE, liveClicks);
         assertOffBy(0);
+    }
+
+    @Test
+    void aRestoredClustersTimeStandsUntilItIsFounded() {
+        clocks = new Clocks(3, false);
+        long snapshotMs = clocks.trueMs - 3 * HOUR;
+        long foundedMs = clocks.trueMs + 10 * MINUTE;
+        for (Box box : clocks.boxes) {
+            box.saved = new NodeClock.Saved(snapshotMs, 0, 0, 0);
+            box.start();
+            box.clock.awaitGap(snapshotMs, () -> clocks.trueMs >= foundedMs);
+        }
+
+        clocks.run(10 * MINUTE + SECOND);
+
+        assertOffBy(snapshotMs - foundedMs);
+    }
+
+    @Test
+    void anOpenGapLetsAnOperatorConfirmWhatLeavesItsLateClicksValid() {
+        long snapshotMs = restoreAfter(14 * HOUR);
+
+        clocks.box(1).clock.confirm(clocks.trueMs);
+
+        assertThat(clocks.box(1).offer(snapshotMs - 6 * HOUR, clocks.trueMs)).containsOnly(Answer.ACCEPTED);
+    }
+
+    @Test
+    void aStepThroughAnOpenGapIsBoundedAndItsRepeatMovesNothing() {
+        long snapshotMs = restoreAfter(40 * HOUR);
+        NodeClock clock = clocks.box(1).clock;
+        clocks.run(HOUR);
+        assertThatThrownBy(() -> clock.confirm(snapshotMs + 19 * HOUR)).hasMessageContaining("a time on the way");
+
+        clock.confirm(snapshotMs + 12 * HOUR);
+        assertThatThrownBy(() -> clock.confirm(snapshotMs + DAY)).hasMessageContaining("a time on the way");
+        clocks.run(2 * MINUTE);
+        clock.confirm(snapshotMs + 12 * HOUR);
+
+        assertThatThrownBy(() -> clock.confirm(clocks.trueMs)).hasMessageContaining("a time on the way");
+        assertOffBy(-29 * HOUR);
+    }
+
+    @Test
+    void hoursInWhichNothingWasSentAgainDoNotCountAsAStep() {
+        restoreAfter(14 * HOUR);
+        clocks.roundMs = 10 * SECOND;
+        clocks.run(5 * HOUR);
+        assertThatThrownBy(() -> clocks.box(1).clock.confirm(clocks.trueMs)).hasMessageContaining("accept the gap");
+    }
+
+    private long restoreAfter(long outageMs) {
+        long snapshotMs = clocks.trueMs;
+        clocks.outage(outageMs);
+        clocks.boxes.forEach(box -> box.clock.awaitGap(snapshotMs, () -> true));
+        clocks.run(2 * SECOND);
+        return snapshotMs;
     }
 
     @Test

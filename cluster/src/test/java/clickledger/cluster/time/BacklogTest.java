@@ -1,0 +1,202 @@
+package clickledger.cluster.time;
+
+import static clickledger.cluster.time.Clocks.DAY;
+import static clickledger.cluster.time.Clocks.HOUR;
+import static clickledger.cluster.time.Clocks.MINUTE;
+import static clickledger.cluster.time.Clocks.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.time.Clocks.Answer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What must hold after a stop or a restore, for senders that work through their backlogs in the order of arrival: no click
+ * is lost, the time never passes the true one, and it catches up soon after they have.
+ */
+@Tag("slow")
+class BacklogTest {
+    private static final long ROUND_MS = 2 * SECOND;
+
+    private Clocks clocks;
+    private SplittableRandom random = new SplittableRandom(0);
+    private long stoppedMs;
+
+    /** Has one request under way. One click in twenty came up to 6 h late. */
+    private final class Sender {
+        private final long endMs = clocks.trueMs;
+        private final int size;
+        private final long spacingMs;
+        private final long retryMs;
+        private final boolean repeatsWhole;
+        private long frontMs = stoppedMs;
+        private long nextTryMs;
+        private long[] request = {};
+        private int[] unconfirmed = {};
+
+        Sender(int size, int requests, long retryMs, boolean repeatsWhole) {
+            this.size = size;
+            this.spacingMs = Math.ceilDiv(endMs - stoppedMs, size * requests);
+            this.retryMs = retryMs;
+            this.repeatsWhole = repeatsWhole;
+        }
+
+        boolean waits() {
+            return unconfirmed.length > 0;
+        }
+
+        boolean isDone() {
+            return !waits() && frontMs >= endMs;
+        }
+
+        void send() {
+            if (isDone() || clocks.trueMs < nextTryMs) {
+                return;
+            }
+            if (!waits()) {
+                request = LongStream.generate(this::nextClick).limit(size).toArray();
+                unconfirmed = IntStream.range(0, size).toArray();
+            }
+            List<Answer> answers = offer(request);
+            assertThat(IntStream.of(unconfirmed)
+                            .filter(i -> answers.get(i) == Answer.REJECTED)
+                            .count())
+                    .as("lost clicks")
+                    .isZero();
+            unconfirmed = IntStream.of(unconfirmed)
+                    .filter(i -> answers.get(i) == Answer.RETRY)
+                    .toArray();
+            if (!repeatsWhole) {
+                request = IntStream.of(unconfirmed).mapToLong(i -> request[i]).toArray();
+                unconfirmed = IntStream.range(0, request.length).toArray();
+            }
+            nextTryMs = waits() ? clocks.trueMs + retryMs : 0;
+        }
+
+        private long nextClick() {
+            frontMs = Math.min(endMs, frontMs + spacingMs);
+            return frontMs - latenessMs(6 * HOUR);
+        }
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("backlog.seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void afterAStopEveryBacklogIsTakenWholeWithNoOperator(long seed) {
+        List<Sender> senders = stopAtRandom(seed);
+        boolean isLive = random.nextBoolean();
+
+        // Without live clicks, each request shows only its own end, and waits a sixtieth of that leap or 30 s.
+        runUntilDone(senders, isLive ? 80 * MINUTE : 10 * HOUR, isLive ? () -> sendLive(6 * HOUR) : () -> {});
+
+        clocks.run(isLive ? 2 * MINUTE : 6 * MINUTE, () -> sendLive(6 * HOUR));
+        long steadyAtMs = senders.getFirst().endMs + NodeClock.STEADY_MS + MINUTE;
+        clocks.run(steadyAtMs - clocks.trueMs, () -> sendLive(6 * HOUR));
+        assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+    }
+
+    /** The operator confirms the next half day whenever all senders wait. Each may begin up to an hour late. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aGapOfAnyLengthIsTakenWholeBeforeItIsAccepted(long seed) {
+        List<Sender> senders = stopAtRandom(seed);
+        clocks.boxes.forEach(box -> box.clock.awaitGap(stoppedMs, () -> true));
+        senders.forEach(sender -> sender.nextTryMs = clocks.trueMs + random.nextLong(HOUR));
+        long[] nextWordMs = {0};
+
+        runUntilDone(senders, 3 * HOUR, () -> {
+            sendLive(6 * HOUR);
+            if (clocks.trueMs >= nextWordMs[0] && senders.stream().allMatch(each -> each.waits() || each.isDone())) {
+                long nowMs = clocks.box(3).nowMs().orElseThrow();
+                clocks.box(3).clock.confirm(Math.min(clocks.trueMs, nowMs + 12 * HOUR));
+                nextWordMs[0] = clocks.trueMs + 2 * MINUTE;
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "false, 40", "true, 40"})
+    void aRequestThatIsRepeatedWholeDoesNotHoldTheTimeBack(boolean local, long hours) {
+        stop(local, hours * HOUR);
+        runUntilDone(List.of(new Sender(4800, 1, 10 * SECOND, true)), 20 * MINUTE, () -> {});
+    }
+
+    /** A fast sender's clicks of the last minute span hours, and protect its late ones by themselves. */
+    @Test
+    void aBacklogThatGoesOnlyTenTimesAsFastAsItCameKeepsItsLateClicks() {
+        stop(false, 30 * HOUR);
+        runUntilDone(List.of(new Sender(50, 5400, SECOND, false)), 4 * HOUR, () -> sendLive(6 * HOUR));
+    }
+
+    @Test
+    void stragglersOfUpToADayAreNotTakenForABacklog() {
+        stop(false, 3 * DAY);
+        clocks.run(25 * MINUTE, () -> sendLive(DAY));
+        assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+    }
+
+    private List<Sender> stopAtRandom(long seed) {
+        random = new SplittableRandom(seed);
+        long longestMs = List.of(HOUR, DAY, 3 * DAY, 13 * DAY).get(random.nextInt(4));
+        stop(random.nextInt(4) == 0, random.nextLong(10 * MINUTE, longestMs));
+        return IntStream.rangeClosed(0, random.nextInt(3))
+                .mapToObj(_ -> new Sender(
+                        random.nextInt(50, 500),
+                        1 << random.nextInt(9),
+                        random.nextLong(SECOND, 50 * SECOND),
+                        random.nextBoolean()))
+                .toList();
+    }
+
+    private void stop(boolean local, long forMs) {
+        clocks = Clocks.running(3, local);
+        stoppedMs = clocks.trueMs;
+        clocks.outage(forMs);
+        clocks.run(2 * SECOND);
+        clocks.roundMs = ROUND_MS;
+    }
+
+    private void runUntilDone(List<Sender> senders, long limitMs, Runnable beside) {
+        long startMs = clocks.trueMs;
+        while (!senders.stream().allMatch(Sender::isDone)) {
+            assertThat(clocks.trueMs - startMs).as("the backlogs' time").isLessThan(limitMs);
+            clocks.run(ROUND_MS, beside);
+            senders.forEach(Sender::send);
+            assertThat(clocks.box(1).errorMs()).isNotPositive();
+        }
+    }
+
+    private void sendLive(long latestMs) {
+        offer(LongStream.generate(() -> clocks.trueMs - latenessMs(latestMs))
+                .limit(40)
+                .toArray());
+    }
+
+    private long latenessMs(long mostMs) {
+        return random.nextLong(random.nextInt(20) == 0 ? mostMs : SECOND);
+    }
+
+    /** Two nodes lead a shard each. */
+    private List<Answer> offer(long... timesMs) {
+        var answers = IntStream.range(0, 2)
+                .mapToObj(shard -> clocks.box(shard + 1)
+                        .offer(LongStream.of(timesMs)
+                                .filter(ms -> ms % 2 == shard)
+                                .toArray())
+                        .iterator())
+                .toList();
+        return LongStream.of(timesMs)
+                .mapToObj(ms -> answers.get((int) (ms % 2)).next())
+                .toList();
+    }
+}
