@@ -34,8 +34,18 @@ CREATE OR REPLACE TABLE spans AS
             if(near.long IS NULL, NULL, short_stretch(position)), if(nearer.short IS NULL, NULL, event_time_ms))
     WINDOW so_far AS (PARTITION BY click_position ORDER BY position);
 
-CREATE OR REPLACE TABLE backfilled_tries AS
-    SELECT d.*, position, stamp_ms, event_time_ms FROM attempt_history JOIN (FROM judged_days WHERE day < 0) d ON position = first_position;
+-- A backfilled id's clicks may interleave, so their spans are cut at the position and at the event time of each of its voids.
+CREATE OR REPLACE TABLE cuts AS SELECT id_hash, position, event_time_ms FROM inexact SEMI JOIN backfilled USING (id_hash);
+CREATE OR REPLACE TABLE backfilled_spans AS
+    SELECT click_position, min(a.position) AS position, max(stamp_ms) AS stamp_ms,
+        min(a.event_time_ms) AS earliest_ms, max(a.event_time_ms) AS latest_ms
+    FROM (
+        SELECT id_hash, click_position, position, stamp_ms, event_time_ms
+        FROM attempt_history JOIN (FROM judged_days WHERE click_id_hash IN (SELECT id_hash FROM cuts)) ON position = first_position) a
+    ASOF JOIN cuts later ON a.id_hash = later.id_hash AND a.position < later.position
+    ASOF LEFT JOIN (FROM cuts WHERE event_time_ms IS NOT NULL) below
+        ON a.id_hash = below.id_hash AND a.event_time_ms >= below.event_time_ms
+    GROUP BY click_position, later.position, below.event_time_ms;
 
 CREATE OR REPLACE MACRO nearest_clicks(voids) AS TABLE
     WITH distances AS (
@@ -46,12 +56,12 @@ CREATE OR REPLACE MACRO nearest_clicks(voids) AS TABLE
             AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)
         ASOF JOIN spans s ON c.position = s.click_position AND v.position > s.position
         UNION ALL
-        -- A backfilled id's attempts are compared one by one, and it may have two clicks within a horizon of stamps.
-        SELECT v.position, a.click_position, min(coalesce(abs(a.event_time_ms - v.event_time_ms), 0))
+        -- A backfilled id may have two clicks within a horizon of stamps.
+        SELECT v.position, s.click_position, min(greatest(s.earliest_ms - v.event_time_ms, v.event_time_ms - s.latest_ms, 0))
         FROM query_table(voids) v
-        JOIN backfilled_tries a ON v.click_id = a.click_id AND a.position < v.position
-        WHERE may_name(v.stamp_ms, v.advertiser_id, a.click_event_time_ms, a.click_advertiser_id)
-            AND (v.event_time_ms IS NOT NULL OR v.stamp_ms - a.stamp_ms <= horizon_ms())
+        JOIN clicks c ON v.click_id = c.click_id AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)
+        JOIN backfilled_spans s ON c.position = s.click_position AND s.position < v.position
+        WHERE v.event_time_ms IS NOT NULL OR v.stamp_ms - s.stamp_ms <= horizon_ms()
         GROUP BY ALL)
     SELECT position, min(click_position) AS click_position, count(*) > 1 AS is_tie
     FROM (FROM distances QUALIFY distance_ms = min(distance_ms) OVER (PARTITION BY position))

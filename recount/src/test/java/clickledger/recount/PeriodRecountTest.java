@@ -12,12 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
@@ -97,6 +99,20 @@ class PeriodRecountTest {
         }
     }
 
+    /** There are 30 billion pairs of a void and a row. */
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES)
+    void norVoidWithRow() {
+        int rows = 300_000;
+        List<SegmentFiles> manifest = List.of(
+                generate(0, rows, "repeat('x', 36)", "5", "${now} - 1 - range", ", 'outage' AS backfill"),
+                voidsAt(rows, 100_000, "${now} - 2 - range % 10"));
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 256 << 20, 1 << 30))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.priorPeriods().voided()).isOne();
+        }
+    }
+
     @Test
     void aBackfillOfManyIdsNeedsNoDisk() {
         int rows = Integer.getInteger("recount.backfilled", 500_000);
@@ -143,18 +159,23 @@ class PeriodRecountTest {
     }
 
     private SegmentFiles voidAt(long position, String time) {
+        return voidsAt(position, 1, time);
+    }
+
+    private SegmentFiles voidsAt(long position, int count, String time) {
         Path file = folder.resolve("verdicts-1.parquet");
         long stampMs = START_MS + position / 1000;
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
             database.set("file", Database.literal(file));
             database.set("now", START_MS);
             database.execute("""
-                    COPY (SELECT %d::BIGINT AS position, %d::BIGINT AS stamp_ms, repeat('x', 36) AS click_id, 'v' AS verdict_id,
-                        'void' AS action, (%s)::BIGINT AS event_time_ms, NULL::BIGINT AS advertiser_id, 2::BIGINT AS rules_version)
-                    TO ${file}""".formatted(position, stampMs, time));
+                    COPY (SELECT %d + range AS position, %d::BIGINT AS stamp_ms, repeat('x', 36) AS click_id, 'v' || range AS verdict_id,
+                        'void' AS action, (%s)::BIGINT AS event_time_ms, NULL::BIGINT AS advertiser_id, 2::BIGINT AS rules_version
+                        FROM range(%d))
+                    TO ${file}""".formatted(position, stampMs, time, count));
         }
         SegmentFiles.File verdicts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
-        return new SegmentFiles(1, position, position + 1, stampMs, stampMs, null, verdicts);
+        return new SegmentFiles(1, position, position + count, stampMs, stampMs, null, verdicts);
     }
 
     @Test
