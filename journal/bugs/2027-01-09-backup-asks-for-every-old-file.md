@@ -27,3 +27,5 @@ archive file of the 16 days whose turn it is, which is over 20,000 more at the a
 snapshot, in `BackupScrub`, with a bound on the requests of one backup. Ask for the remaining sizes side by side.
 
 **The test** is `known-issues/promises/backup_asks_for_every_old_file.py`. It showed the bug in both runs, and its control passed its one run.
+
+**Expected to fail:** `AgedBackupTest.aNightCostsLittleMoreForOldFilesOutsideTheDaysParts`.

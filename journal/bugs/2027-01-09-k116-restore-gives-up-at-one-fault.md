@@ -17,3 +17,5 @@ A restore waits only once the bucket has answered, so a mistyped address still f
 **Open.** A restore that is stopped all the same begins from nothing when it is run again. That belongs with K117, which needs a second restore to know what the first has left.
 
 **Tests.** `S3FaultsTest` runs the real client against scripted answers.
+
+**Expected to fail:** `RestoreIssuesTest.aSecondRestoreKeepsTheSoundFilesOfOneThatWasStopped`.

@@ -18,3 +18,5 @@ By the code, "the new clicks cost" of `backfill --apply` errs likewise.
 A duplicate that follows a try in doubt could also get a code, as a hedged one does, so that the report can say that it may be new.
 
 **Script.** `system-tests/src/test/resources/known-issues/connectors/lost_answer_credits_nothing.py`.
+
+**Expected to fail:** `SendingIssuesTest.creditsWhoseAnswerWasLostAreInTheReportedSum`.

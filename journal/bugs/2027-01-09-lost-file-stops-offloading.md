@@ -19,3 +19,5 @@ It is the same mistake as K127, where such a file prevents growth.
 `Eviction` keeps such a copy until then, as `OffloadTier.mayDelete` does today.
 
 **The test** is `known-issues/promises/lost_file_stops_offloading.py`. Its control, with a whole backup, offloads all three days.
+
+**Expected to fail:** `OffloadSimulationTest.aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded`.

@@ -17,3 +17,5 @@ By the code, a Kafka task fails on such a record and again after each restart, w
 Keep failing if the item is small enough to be valid, so that a proxy which refuses everything can't turn a topic into dead letters.
 
 **Script.** `system-tests/src/test/resources/known-issues/connectors/one_long_row_stops_import.py`.
+
+**Expected to fail:** `SendingIssuesTest.aRowThatIsTooLongForAProxyIsNamedByItsLine`.

@@ -16,3 +16,5 @@ With only the locator damaged, it was rebuilt.
 **Suggested fix,** not tried. Report each keeper's lost files from its last `Preparation`, running or not. Let a rebuild that fails add the file that it needed.
 
 **Test.** `known-issues/operator/status_hides_files_that_stop_a_shard.py`, in the resources of the system tests.
+
+**Expected to fail:** `RestoreIssuesTest.theStatusNamesTheLostFilesThatKeepAShardFromStarting`.

@@ -27,3 +27,5 @@ But the replicas write the same entry at the same moment, and are often on the s
 3. Let `lost-disks-are-gone` go on from the sound part of the best retired log, or from a checkpoint. By the code, that also matters if a lone survivor's log has one bad sector.
 
 **Test.** `known-issues/operator/torn_sector_ends_shard.py`, in the resources of the system tests. `--two` gives the second row.
+
+**Expected to fail:** `TornSectorTest`.

@@ -14,3 +14,5 @@ Only the log gave a hint: "no replica in reach has a checkpoint past entry 1". `
 **Suggested fix,** not tried. Let each founder of a restored cluster tell which of its shards have a checkpoint. Refuse the consent until a majority of each shard has, and name the nodes to restore.
 
 **Test.** `known-issues/operator/unfinished_restore_is_founded.py`, in the resources of the system tests.
+
+**Expected to fail:** `RestoreIssuesTest.aRestoreThatNeverEndedIsNotFounded`.

@@ -18,10 +18,12 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -314,6 +316,53 @@ class OffloadSimulationTest {
 
         assertThatThrownBy(this::offloadSomeDays)
                 .hasMessageContaining("which the durable checkpoint names, was deleted");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the files of a bucket that counts as full")
+    void aNewBucketCountsAsFullOnlyOnceItHasWhatTheOtherCouldNotGiveForAWhile() throws IOException {
+        script.age(200);
+        script.offloadAll();
+        script.awaitEviction();
+        SimulatedDisk near = script.disks.get("near");
+        Map<String, byte[]> sound = new TreeMap<>();
+        near.paths("archive/.*").forEach(key -> sound.put(key, near.peek(key).clone()));
+        assertThat(sound).hasSizeGreaterThan(2 * Offloaded.Scrub.MAX_LOST);
+        sound.keySet().forEach(near::flipBit);
+        script.disks.get("far").empty();
+        tryAFewTimes();
+
+        for (Map.Entry<String, byte[]> file : sound.entrySet()) {
+            near.replace(file.getKey(), file.getValue());
+        }
+        script.newOffloader().scrub(1);
+
+        if (script.state().stores().contains("far")
+                && script.state().scrub().lost().isEmpty()) {
+            assertThat(script.disks.get("far").list("archive"))
+                    .as("the files of a bucket that counts as full")
+                    .hasSize(sound.size());
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "gives a sound copy of attempts-")
+    void aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded() {
+        script.age(30);
+        String lost = script.world
+                .node(1)
+                .dataDisk()
+                .paths("click-0/files/attempts-.*")
+                .getFirst();
+        for (Node node : script.world.nodes()) {
+            node.expectDamagedFiles();
+            node.dataDisk().takeTargetAway(lost);
+        }
+
+        script.offloadAll();
+
+        assertThat(script.state().throughPeriod())
+                .isGreaterThan(script.world.spec().firstPeriod());
     }
 
     private void offloadSomeDays() {

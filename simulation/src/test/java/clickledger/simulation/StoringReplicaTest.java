@@ -20,6 +20,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -181,6 +182,29 @@ class StoringReplicaTest {
 
         assertThat(leader().disk().checkpoint()).isNotNull();
         assertThat(world.storingSteps()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the starts of the only warm replica")
+    void aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms() {
+        Set<Integer> slow = new HashSet<>();
+        List<Integer> started = new ArrayList<>();
+        start(real -> (context, checkpoint) -> {
+            if (context.shard().equals(CLICKS)) {
+                started.add(context.node());
+            }
+            return congested(slow).apply(real).open(context, checkpoint);
+        });
+        int warm = leader().node().id();
+        slow.add(storing(CLICKS).getFirst().node().id());
+        warmFollower().node().kill();
+        world.scheduler().runFor(4000);
+        started.clear();
+
+        new Inspector(world).ask(CLICKS, new SaveCheckpoint());
+        world.scheduler().runFor(40_000);
+
+        assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
     }
 
     /** Adds the line of an empty segment, whose digest has a name of that node's own. */

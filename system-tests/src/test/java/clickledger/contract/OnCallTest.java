@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import clickledger.support.Command;
 import clickledger.support.QuickStart;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,9 +91,19 @@ class OnCallTest {
 
     @Test
     void prometheusFiresEachAlertOnItsFaultAndNoneWhenAllIsWell() throws IOException, InterruptedException {
+        assertPromtoolPasses(RULE_TESTS);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "got: nil")
+    void anotherClustersFreshSnapshotDoesNotSilenceBackupBehind() throws IOException, InterruptedException {
+        assertPromtoolPasses(RULE_TESTS.resolveSibling("alerts-of-two-clusters-test.yml"));
+    }
+
+    private static void assertPromtoolPasses(Path tests) throws IOException, InterruptedException {
         Process promtool;
         try {
-            promtool = new ProcessBuilder("promtool", "test", "rules", RULE_TESTS.toString())
+            promtool = new ProcessBuilder("promtool", "test", "rules", tests.toString())
                     .redirectErrorStream(true)
                     .start();
         } catch (IOException _) {

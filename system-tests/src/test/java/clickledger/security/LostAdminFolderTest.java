@@ -17,6 +17,7 @@ import clickledger.cluster.net.NodeTls;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
+import clickledger.testkit.KnownIssue;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -76,6 +77,22 @@ class LostAdminFolderTest {
                 assertIsEnded(after);
             }
             assertEachClickCountsOnce();
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "doesn't say whom it trusts")
+    void aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey() throws IOException {
+        LocalCluster.Shape shape = new LocalCluster.Shape(3, NOON, Map.of("shards", "1"), true);
+        try (EmbeddedCluster cluster = new EmbeddedCluster(admin, shape, Node.Environment.REAL)) {
+            Files.delete(admin.resolve("ca.key"));
+            // The others restart, so that neither remembers what the lost one said.
+            List.of(3, 2, 1).forEach(cluster::stop);
+            cluster.start(1);
+            cluster.start(2);
+            await("status", status -> assertThat(status.out()).contains("only 2 of 3"));
+
+            run(step("add-ca")).succeeded();
         }
     }
 

@@ -11,6 +11,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -168,6 +169,27 @@ class AgedBackupTest {
 
         assertThat(triesAtTheSickNode).isOne();
         assertExactlyTheLastIsThere();
+    }
+
+    /** As locators are, these files are listed by the checkpoint itself, and by no day's part. */
+    @Test
+    @KnownIssue(failsWith = "the calls that a thousand old files add")
+    void aNightCostsLittleMoreForOldFilesOutsideTheDaysParts() throws IOException {
+        backUp(false);
+        calls = 0;
+        backUp(false);
+        int withoutThem = calls;
+        while (today.size() < 1000) {
+            today.add(write(".locator"));
+        }
+        backUp(false);
+
+        calls = 0;
+        backUp(false);
+
+        assertThat(calls - withoutThem)
+                .as("the calls that a thousand old files add")
+                .isLessThan(500);
     }
 
     private byte[] piece(int node, FileRef file) throws IOException {

@@ -17,6 +17,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.Durable;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -158,6 +159,14 @@ class OffloadReaderTest {
 
         recovery.complete(Done.DONE);
         assertThat(look.get()).isEmpty();
+        assertThat(firstOfPiece(0)).isEqualTo(content[0]);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "there is no room for it")
+    void aPieceIsGivenThoughTheCacheHasNoRoomForIt() {
+        hasRoom.set(false);
+
         assertThat(firstOfPiece(0)).isEqualTo(content[0]);
     }
 

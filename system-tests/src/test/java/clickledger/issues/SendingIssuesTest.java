@@ -1,0 +1,278 @@
+package clickledger.issues;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.Api.verdict;
+import static clickledger.contract.ManualCluster.eventually;
+import static clickledger.support.Command.clickledger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.contract.Api;
+import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
+import clickledger.testkit.KnownIssue;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Open bugs of the commands and routes that take files and batches. Each test has ids of its own. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SendingIssuesTest {
+    private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
+    private static final String CREDITS = "credit_id,advertiser_id,amount_micros,kind,reason\n";
+    private static final String SHIPPED = "/v1/clicks?on_rejected=continue";
+
+    @TempDir
+    static Path folder;
+
+    private static ManualCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new ManualCluster(folder.resolve("cluster"), NOON.toString(), Map.of("shards", "1"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the bytes of a shipper's answer")
+    void aShippersAnswerFitsInWhatFluentBitReads() {
+        JsonNode answer = cluster.store(SHIPPED, Collections.nCopies(200, click("repeated", 1, 1, NOON, 1)));
+
+        assertThat(answer.toString().length())
+                .as("the bytes of a shipper's answer")
+                .isLessThan(4096);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "but was: 413")
+    void noNumberOfBadLinesHoldsUpAShippersGoodOne() {
+        List<Map<String, Object>> lines = new ArrayList<>(Collections.nCopies(10_001, Map.of("click_id", "bad")));
+        lines.add(click("good", 1, 1, NOON, 1));
+
+        assertThat(answered(() -> cluster.node(1).post(SHIPPED, lines)).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "what void says of the good rows")
+    void overlongIdsKeepNoOtherVoidFromBeingSent() throws IOException {
+        List<String> ids =
+                IntStream.range(0, 500).mapToObj(row -> "among-urls-" + row).toList();
+        cluster.store(
+                "/v1/clicks", ids.stream().map(id -> click(id, 1, 1, NOON, 1)).toList());
+        String rows =
+                ids.stream().map(id -> id + "\n" + id + "x".repeat(4000) + "\n").collect(joining());
+
+        Command sent = run("void", file("urls.csv", "click_id\n" + rows));
+
+        assertThat(sent.out()).as("what void says of the good rows").contains("500 accepted");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "what import says of the whole line")
+    void aLogThatBeginsWithTheEndOfACutLineIsImported() throws IOException {
+        String line = JsonMapper.shared().writeValueAsString(click("after-a-cut", 1, 1, NOON, 1));
+
+        Command imported = run("import", file("cut.ndjson", "micros\":1}\n" + line + "\n"));
+
+        assertThat(imported.out()).as("what import says of the whole line").containsAnyOf("1 accepted", "1 duplicate");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks that the preview prices")
+    void aPreviewPricesNoVoidThatSendingRejects() throws IOException {
+        cluster.store("/v1/clicks", List.of(click("wordy", 1, 1, NOON, 1)));
+        String file = file("wordy.csv", "click_id,reason\nwordy," + "x".repeat(2000) + "\n");
+
+        JsonNode preview = run("void", file, "--preview", "--json").lastLineAsJson();
+
+        assertThat(preview.required("clicks").asInt())
+                .as("the clicks that the preview prices")
+                .isZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the list of rules")
+    void theListOfRulesNamesTheBackfillThatOneReverts() {
+        cluster.store("/v1/backfill?name=outage-jan", List.of(click("backfilled", 1, 1, NOON, 1)));
+        run("void", "--backfill=outage-jan", "--from=2027-01-05T00:00:00Z", "--to=2027-01-05T11:00:00Z", "--apply")
+                .succeeded();
+
+        assertThat(run("rules", "list").succeeded().out())
+                .as("the list of rules")
+                .contains("outage-jan");
+    }
+
+    /** The route reserves 800 bytes a row, so unread pages that are far larger take the other tokens' room. */
+    @Test
+    @KnownIssue(failsWith = "the bytes of a page of long credits")
+    void aPageOfCreditsEndsNearTheRoomThatItReserved() {
+        String reason = "返".repeat(1024);
+        cluster.store(
+                "/v1/credits",
+                IntStream.range(0, 500)
+                        .mapToObj(id -> Map.<String, Object>of(
+                                "credit_id",
+                                "long-" + id,
+                                "advertiser_id",
+                                2,
+                                "amount_micros",
+                                5,
+                                "kind",
+                                "pricing",
+                                "reason",
+                                reason,
+                                "public_reason",
+                                reason))
+                        .toList());
+
+        Api.Answer page = answered(() -> cluster.node(1).get("/v1/credits?advertiser_id=2&limit=500"));
+
+        assertThat(page.status()).isEqualTo(200);
+        assertThat(page.text().getBytes(UTF_8).length)
+                .as("the bytes of a page of long credits")
+                .isLessThan(2 * 500 * 800);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "credited 0.000000")
+    void creditsWhoseAnswerWasLostAreInTheReportedSum() throws IOException {
+        AtomicBoolean hasLostOne = new AtomicBoolean();
+
+        Command sent = behindAProxy(
+                (bytes, status) -> bytes > 0 && status == 200 && !hasLostOne.getAndSet(true) ? 502 : status,
+                "credits send --apply",
+                file("ticket.csv", CREDITS + "ticket,3,100000000,goodwill,outage\n"));
+
+        assertThat(sent.succeeded().out()).contains("credited 100.0");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the request was refused (HTTP 413)")
+    void aRowThatIsTooLongForAProxyIsNamedByItsLine() throws IOException {
+        String row = JsonMapper.shared().writeValueAsString(click("x".repeat(1_100_000), 1, 1, NOON, 1));
+
+        Command imported = behindAProxy(
+                (bytes, status) -> bytes > 1 << 20 ? 413 : status, "import", file("long.ndjson", row + "\n"));
+
+        assertThat(imported.err()).contains("long.ndjson:1: ");
+    }
+
+    /** It comes last, since it moves the clock. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    @KnownIssue(failsWith = "the other token's void stands")
+    void aVoidThatAnotherTokenSentTooStandsAfterTheIdsOldVerdictsHaveExpired() throws IOException {
+        String other = "--token-file="
+                + file(
+                        "other.token",
+                        run("token", "create", "other", "--role=fraud")
+                                .succeeded()
+                                .out());
+        cluster.store("/v1/clicks", List.of(click("busy", 1, 1, NOON, 1)));
+        voidAndRetract(1, 50);
+        List.of(50, 100, 150).forEach(day -> voidAndRetract(day, 1));
+        Instant clicked = NOON.plus(Duration.ofDays(180));
+        cluster.setClock(clicked);
+        cluster.store("/v1/clicks", List.of(click("busy", 1, 1, clicked, 1)));
+        String file = file("suspects.csv", "click_id,event_time\nbusy," + clicked + "\n");
+        run("void", file).succeeded();
+        run("void", file, other).succeeded();
+        voidAndRetract(190, 1);
+        assertThat(isVoid("busy", clicked)).isTrue();
+
+        run("void", file, "--retract");
+
+        assertThat(isVoid("busy", clicked)).as("the other token's void stands").isTrue();
+    }
+
+    private static void voidAndRetract(int day, int times) {
+        cluster.setClock(NOON.plus(Duration.ofDays(day)));
+        cluster.store(
+                "/v1/verdicts",
+                IntStream.range(0, times)
+                        .mapToObj(turn -> day + "-" + turn)
+                        .flatMap(id -> Stream.of(verdict(id, "busy", "void"), verdict(id, "busy", "retract")))
+                        .toList());
+    }
+
+    /** For a file of one row. The proxy chooses its status by the request's size in bytes and the node's status. */
+    private static Command behindAProxy(IntBinaryOperator statusOf, String words, String file) throws IOException {
+        HttpServer proxy = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                0,
+                "/",
+                exchange -> relay(exchange, statusOf));
+        proxy.start();
+        try {
+            return clickledger(
+                    words,
+                    file,
+                    "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
+                    "--token-file=" + file("admin.token", cluster.local().token()));
+        } finally {
+            proxy.stop(0);
+        }
+    }
+
+    private static void relay(HttpExchange exchange, IntBinaryOperator statusOf) throws IOException {
+        try (exchange) {
+            byte[] row = exchange.getRequestBody().readAllBytes();
+            Object body = row.length == 0 ? null : JsonMapper.shared().readTree(row);
+            Api.Answer answer = cluster.node(1)
+                    .send(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body)
+                    .join();
+            int status = statusOf.applyAsInt(row.length, answer.status());
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write((status == answer.status() ? answer.text() : "<html>").getBytes(UTF_8));
+        }
+    }
+
+    private static boolean isVoid(String clickId, Instant time) {
+        return answered(() -> cluster.node(1).get("/v1/clicks?click_id=" + clickId + "&event_time=" + time))
+                .json()
+                .required("void")
+                .asBoolean();
+    }
+
+    private static Api.Answer answered(Callable<Api.Answer> request) {
+        return eventually().until(request, answer -> answer.status() != 429 && answer.status() != 503);
+    }
+
+    private static String file(String name, String text) throws IOException {
+        return Files.writeString(folder.resolve(name), text).toString();
+    }
+
+    private static Command run(String... words) {
+        return Command.run(cluster.local().directory(), words);
+    }
+}
