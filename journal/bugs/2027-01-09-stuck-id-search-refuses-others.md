@@ -16,3 +16,5 @@ The senders that were refused together repeat together, and so are joined again.
 **Suggested fix,** not tried. Answer `retry` only for the rows that need the search, and store the rest. Or have `ShardQueue` send the parts of such a message singly.
 
 **Test.** `known-issues/operator/stuck_id_search_refuses_others.py`, in the resources of the system tests.
+
+**Expected to fail:** `JoinedSearchTest`, which assumes the first of those fixes.
