@@ -16,7 +16,11 @@ task stays `RUNNING` while its clicks age. The same should hold for a removed ma
 when the name has one address. The connection goes back to the idle ones, and `dispatch` takes the warmest, which is that one.
 The node doesn't close it either. A TCP balancer chooses a node only for a new connection.
 
-**Fix.** The client closes a connection at its third 503, whatever the number of addresses. A first try counted only 503s in a row, and failed the test, in which health checks on that connection succeed. Closing after each would bring a wave of TLS handshakes with every election.
+**Fix.** The client closes a connection, and all idle ones to that URL, once it has had three 503s for each connection in use.
+
+**Failed attempts.** The first counted only 503s in a row, and failed the test, in which health checks on that connection succeed. The second counted for each connection alone.
+It passed the test and failed behind haproxy. By the code, `import` takes turns among several connections, and a cut-off node takes seconds for each 503.
+ Closing after each would bring a wave of TLS handshakes with every election.
 
 **Not done.** A node that is not ready could send `Connection: close` with a 503, which would also free shippers and earlier clients. Nobody has tried whether shippers get stuck so.
 

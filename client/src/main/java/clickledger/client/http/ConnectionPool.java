@@ -31,7 +31,7 @@ final class ConnectionPool {
     /** A TLS handshake costs a node as much as dozens of requests, so a slow moment must not bring thousands of them. */
     private static final int MAX_OPENING = 2;
 
-    /** Closing a connection after each would bring a wave of handshakes with every election. */
+    /** For each connection that is in use. Closing them after one would bring a wave of handshakes with every election. */
     private static final int MAX_UNAVAILABLE_ANSWERS = 3;
 
     private static final long PARTING_NS = 1_000_000_000;
@@ -46,6 +46,7 @@ final class ConnectionPool {
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
     private int opening;
+    private int unavailableAnswers;
     private volatile boolean hasQueue;
     private volatile long heardNs = System.nanoTime();
     private volatile long partingUntilNs = heardNs;
@@ -142,6 +143,12 @@ final class ConnectionPool {
         hasQueue = !waiting.isEmpty();
     }
 
+    private void closeIdle() {
+        while (!idle.isEmpty()) {
+            idle.remove().close();
+        }
+    }
+
     private boolean mayOpen(int limit) {
         return connections.size() < limit && opening < MAX_OPENING;
     }
@@ -163,7 +170,6 @@ final class ConnectionPool {
 
         private long timerNs;
         private long dueNs;
-        private int unavailableAnswers;
         private long ownHeardNs = System.nanoTime();
 
         void open(Exchange first) {
@@ -234,17 +240,22 @@ final class ConnectionPool {
                 return;
             }
             // A firewall that has forgotten this one has forgotten them too, and each would cost a timeout.
-            while (!idle.isEmpty()) {
-                idle.remove().close();
-            }
+            closeIdle();
             turnToAnotherAddress();
             fail(new NoAnswerException(url + " did not answer within " + timeoutMs + " ms"));
         }
 
         /** One may serve at another of the name's addresses, or behind a balancer that chooses only for new connections. */
         private boolean shouldTryAnotherNodeAfter(Response response) {
-            return response.isUnavailable()
-                    && (turnToAnotherAddress() || ++unavailableAnswers >= MAX_UNAVAILABLE_ANSWERS);
+            if (!response.isUnavailable()) {
+                return false;
+            }
+            boolean isLasting = ++unavailableAnswers >= MAX_UNAVAILABLE_ANSWERS * (connections.size() - idle.size());
+            if (isLasting) {
+                unavailableAnswers = 0;
+                closeIdle();
+            }
+            return turnToAnotherAddress() || isLasting;
         }
 
         private boolean turnToAnotherAddress() {

@@ -64,8 +64,7 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
                     return false;
                 }
                 if (tries == TRIES) {
-                    throw new UncheckedIOException(
-                            new IOException("a file of the backup can't be read back: " + e.getMessage(), e));
+                    throw new UncheckedIOException("a file of the backup can't be read back: " + e.getMessage(), e);
                 }
             }
         }
