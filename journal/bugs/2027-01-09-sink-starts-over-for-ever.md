@@ -1,4 +1,4 @@
-# On a slow path, the Kafka sink starts a batch over for ever (open)
+# On a slow path, the Kafka sink started a batch over for ever
 
 **Found by** the independent check of clients behind proxies, made by a model.
 
@@ -14,7 +14,7 @@ small polls can stall for good after one outage. The clicks behind it then age t
 **Cause.** After a 413 or 408, `Delivery` sends a batch in parts, from its first item on, and ends at the write timeout even while parts are being confirmed.
 `ClickLedgerSinkTask.send` throws `RetriableException` at the first unconfirmed record, and forgets the other outcomes. Connect puts the same records again, and `settle` sends them all.
 
-**Suggested fix.** Keep each settled record's outcome by its `Position` until the `put` succeeds or the partition is closed, and send only the others.
-That also stops the archive from getting a copy of each confirmed click every 30 s while one shard is away. Until then, lower `max.poll.records`.
+**Fix.** The sink now remembers which records are settled, and sends only the others. It came with [the fix for a lagging clock](2027-01-09-k111-sink-and-the-lagging-clock.md), which had the same cause.
+The archive also no longer gets a copy of each confirmed click every 30 s while one shard is away.
 
-**Script.** `system-tests/src/test/resources/known-issues/connectors/sink_starts_over_for_ever.py`.
+**Test.** `ClickLedgerSinkTaskTest.anUnconfirmedRecordHoldsBackItsOffsetAndIsAllThatIsSentAgain`. With the fix, the check's script drained the backlog through nginx in its one run.
