@@ -28,6 +28,17 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`restore --dir` deleted folders that no restore had written](2027-01-08-restore-deletes-what-it-did-not-write.md)
 - [`restore --dir` replaced an earlier restore before it had checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
 - [`restore --dir` could not be repeated if it was stopped while it wrote the nodes' folders](2027-01-08-restore-stopped-while-writing-folders.md)
+- [A backup under load may start over again and again (open)](2027-01-09-a10-backups-start-over-under-load.md)
+- [Damage to an older snapshot shows only in a restore (open)](2027-01-09-a7-older-snapshots-rot-unseen.md)
+- [Two backups at once can leave a bucket's snapshot without a file (open)](2027-01-09-a8-late-delete-spoils-a-snapshot.md)
+- [Each backup asks the bucket for every file of 62 days, one at a time (open)](2027-01-09-backup-asks-for-every-old-file.md)
+- [A backup takes a bucket's 403 for damage](2027-01-09-backup-takes-403-for-damage.md)
+- [One wrong answer of a bucket deleted a sound snapshot](2027-01-09-k112-one-wrong-answer-deletes-a-snapshot.md)
+- [A paused backup took a pruned number, and displaced a day's snapshot](2027-01-09-k113-paused-backup-takes-a-pruned-number.md)
+- [One fault of a bucket ended a restore or a backup (partly open)](2027-01-09-k116-restore-gives-up-at-one-fault.md)
+- [A second restore trips over what the first has left (open)](2027-01-09-k117-second-restore-trips-over-the-first.md)
+- [A backup stops a quiet shard's only warm replica (open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
+- [`found` accepts a restore that never ended (open)](2027-01-09-unfinished-restore-is-founded.md)
 
 ## Changing the nodes
 
@@ -49,6 +60,16 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A move filled the disks to the last byte](2027-01-08-a-move-filled-the-disks.md)
 - [A resume can keep a move that waits for room](2027-01-08-resume-keeps-a-waiting-move.md)
 - [Two bugs at the edge of a hand-over](hand-over-edges.md)
+- [A shard that loses a hand-over's history refuses the moved ids (open)](2027-01-09-a28-lost-hand-over-is-not-repeated.md)
+- [A child deleted a file that a later day still named](2027-01-09-child-drops-a-file-that-two-days-name.md)
+- [K102: a large shard was fenced, and its child could never open](2027-01-09-k102-seed-too-large-for-the-log.md)
+- [K103: the fence waited only for a majority of copies](2027-01-09-k103-fence-on-a-bare-majority.md)
+- [K125: a stopped growth left logs of shards that don't exist](2027-01-09-k125-stopped-growth-leaves-logs.md)
+- [K126: a stopped growth kept its copies, and blocked a later one](2027-01-09-k126-stopped-growth-keeps-its-copies.md)
+- [K127: one lost file of a sealed day prevented all growth](2027-01-09-k127-lost-file-blocks-growth.md)
+- [K129: undoing `nodes add --shards` grew the old nodes past the limit](2027-01-09-k129-undone-addition-still-grows.md)
+- [The chart's disruption budget let two of three nodes be evicted](2027-01-09-k140-budget-allows-two-evictions.md)
+- [After a growth, the manual's SQL repeats each older verdict (open)](2027-01-09-k144-sql-repeats-inherited-verdicts.md)
 
 ## Cluster time
 
@@ -63,6 +84,10 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
 - [A void stopped waiting at the leap that let its click in](2027-01-07-void-lost-at-a-leap.md)
 - [A rescued retraction was dropped if the clock leapt under it](2027-01-08-retraction-screened-twice.md)
+- [After a restore, the seals of lost days named no gap (K108)](2027-01-09-k108-lost-days-name-no-gap.md)
+- [A long gap couldn't be replayed before it was accepted, and its credit was rejected (K109)](2027-01-09-k109-gap-cannot-be-replayed.md)
+- [Catching up made replayed late clicks too old, and the time ran before `found` (K110)](2027-01-09-k110-catching-up-ages-late-clicks.md)
+- [After a long stop the Kafka sink held the clock back, or aged its own backlog (K111)](2027-01-09-k111-sink-and-the-lagging-clock.md)
 
 ## Cold storage
 
@@ -82,6 +107,14 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A read-only cold disk kept a ledger replica from starting](2027-01-08-read-only-cold-disk-stops-a-ledger.md)
 - [While the cold disk hung, an idle click shard held up every rule](2027-01-08-rules-wait-for-a-cold-mark.md)
 - [Offloading under faults: two ways to lose a file, and two smaller bugs](2027-01-09-offloading-under-faults.md)
+- [A quiet shard's new replica replays an offloaded day (open)](2027-01-09-a29-new-replica-replays-an-offloaded-day.md)
+- [An offload bucket that loses objects looks healthy for a month (open)](2027-01-09-a9-lost-objects-go-unseen.md)
+- [`status` calls a new bucket full while it lacks files (open)](2027-01-09-k114-bucket-called-full.md)
+- [Below twice `disk.reserve`, offloaded days can't be read, and sealing can stop (open)](2027-01-09-k115-low-disk-stops-offloaded-reads.md)
+- [With hung buckets, a read of an old day blocks yesterday's (open)](2027-01-09-k118-old-reads-block-recent-ones.md)
+- [A copy between buckets had uneven parts](2027-01-09-k120-uneven-parts.md)
+- [K128: a new shard's cold days stayed on the data disk](2027-01-09-k128-inherited-days-stay-hot.md)
+- [One lost file of a sealed day stops all offloading for good (open)](2027-01-09-lost-file-stops-offloading.md)
 
 ## Files, clients and commands
 
@@ -134,6 +167,22 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`causes.csv` spelled two click ids alike](2027-01-08-two-ids-one-spelling-in-csv.md)
 - [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)
 - [Commands gave up on a cluster that was only slow](2027-01-09-commands-gave-up-on-a-slow-cluster.md)
+- [A command waits on a paused node though another is up (open)](2027-01-09-a31-command-waits-on-a-paused-node.md)
+- [Kafka Connect can skip a record that fails in a converter (open)](2027-01-09-a5-converter-failure-skips-a-record.md)
+- [A Kafka worker's own consumer settings can lose records (open)](2027-01-09-a6-workers-consumer-settings-lose-records.md)
+- [Behind a TCP balancer, the Java client stayed on a node that was cut off](2027-01-09-client-stays-on-a-cut-off-node.md)
+- [`credits send` entered a charge as a credit (K104)](2027-01-09-k104-charge-entered-as-credit.md)
+- [`void` voided the rows that a sheet left unmarked (K105)](2027-01-09-k105-unmarked-rows-voided.md)
+- [The Kafka sink stored a binary id in base64, and billed a null cost (K106)](2027-01-09-k106-sink-misreads-bytes-and-defaults.md)
+- [Fluent Bit and syslog-ng can repeat one batch for ever (open)](2027-01-09-k130-shippers-repeat-for-ever.md)
+- [The Kafka sink commits voids that came too late to work (open)](2027-01-09-k131-sink-commits-lagging-voids.md)
+- [Dead letters expire before the time to backfill them is over (open)](2027-01-09-k132-dead-letters-expire.md)
+- [Overlong ids keep a file's good voids from being sent (open)](2027-01-09-k133-long-ids-spoil-other-voids.md)
+- [Pages of credits and abandoned journals take other reads' room (open)](2027-01-09-k136-credit-pages-and-abandoned-journals.md)
+- [Small wrong answers of the commands (open)](2027-01-09-k145-small-wrong-answers.md)
+- [After a lost answer, `credits send` says that it credited nothing (open)](2027-01-09-lost-answer-credits-nothing.md)
+- [One row that is too long for a proxy stops `import` (open)](2027-01-09-one-long-row-stops-import.md)
+- [On a slow path, the Kafka sink started a batch over for ever](2027-01-09-sink-starts-over-for-ever.md)
 
 ## Lost history and founding
 
@@ -162,6 +211,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A fork's witness drops a log that it has set aside](2027-01-07-witness-log-set-aside.md)
 - [The consent stayed on a drained node, and a survivor was called lacking](2027-01-08-after-lost-disks.md)
 - [After a fork, a replica's manifest never grew again](2027-01-08-listing-of-a-lost-history.md)
+- [A dropped log is deleted before it is compared](2027-01-09-dropped-log-deleted-uncompared.md)
+- [A returning node undid all that was confirmed since a recovery](2027-01-09-k121-returning-node-undid-a-recovery.md)
+- [An earlier host's boot mark proved an old copy (K90)](2027-01-09-k90-earlier-host-proved-an-old-copy.md)
+- [`lost-disks-are-gone` outlived its loss, and gave up two intact disks (K91)](2027-01-09-k91-consent-outlived-its-loss.md)
+- [A late `nodes trust` vouched for another disk (K92)](2027-01-09-k92-late-word-vouched-for-another-disk.md)
 
 ## Replicas, disks and the network
 
@@ -247,6 +301,14 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Replicas that had ended stayed on the heap for a minute](2027-01-09-ended-replicas-stay-on-the-heap.md)
 - [The simulated disk took a write that left no trace for a sync](2027-01-09-traceless-write-taken-for-a-sync.md)
 - [A wrong statement was copied before it was compared](2027-01-09-unconfirmed-statement-was-copied.md)
+- [A leader's wrong result can show before the recount corrects it (open)](2027-01-09-a20-lone-error-shows-on-dashboards.md)
+- [A copy of a wrong file can outvote the sound replica (open)](2027-01-09-a21-copied-file-outvotes-a-sound-one.md)
+- [A node starts on a heap that is too small for its replicas (open)](2027-01-09-a27-too-small-a-heap-starts.md)
+- [A node that has just started can take over 5 s to answer a write (open)](2027-01-09-a32-slow-answers-after-a-start.md)
+- [A second cluster silences `BackupBehind`, and a storing replica lags unseen (open)](2027-01-09-k143-alerts-miss-two-lags.md)
+- [Setting `state.dir` a second time loses the roster and the founding](2027-01-09-state-dir-again-loses-state.md)
+- [`status` doesn't name the lost files that keep a shard from starting (open)](2027-01-09-status-hides-files-that-stop-a-shard.md)
+- [A torn last sector of the log ends a shard (open)](2027-01-09-torn-sector-ends-shard.md)
 
 ## Seals and audits
 
@@ -270,6 +332,13 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A replica asked for the seal of a period before the first](2027-01-08-check-before-the-first-period.md)
 - [`export` asked only seven of nine replicas](2027-01-08-export-asks-seven-of-nine.md)
 - [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
+- [A credit that the leader enters twice stops all sealing (open)](2027-01-09-a22-credit-entered-twice-stops-sealing.md)
+- [One lost manifest stops sealing (open)](2027-01-09-a23-lost-manifest-stops-sealing.md)
+- [A period's conflicts can get 503 for minutes, or for ever (open)](2027-01-09-a30-conflicts-are-recounted-for-ever.md)
+- [A day with many long credits can't be exported (open)](2027-01-09-k134-long-credits-cannot-be-exported.md)
+- [`sources.csv` can fill the data disk, or get 500 (open)](2027-01-09-k135-sources-csv-has-no-budget.md)
+- [A billed backlog that was sent again stopped all sealing](2027-01-09-k98-resent-backlog-stops-sealing.md)
+- [Many voids on a backfilled id with millions of attempts held up the seal](2027-01-09-voids-of-a-backfilled-id-stop-the-seal.md)
 
 ## Tests
 
@@ -297,6 +366,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The console misstated what a rule voids](2027-01-07-rule-told-wrongly.md)
 - [The console could not retract a recent void of a click over 62 days old](2027-01-08-console-old-click.md)
 - [The console did not say that an old click was still void](2027-01-08-console-unlisted-void.md)
+- [The console showed other amounts than those that count, and misleading words](2027-01-09-console-shows-other-amounts.md)
+- [The console entered a credit twice (K107)](2027-01-09-k107-console-credits-twice.md)
 
 ## Tokens and certificates
 
@@ -318,6 +389,13 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After a restart with no quorum, `status` took only the `admin` token](2027-01-07-status-needs-the-admin-token.md)
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set](2027-01-07-which-token.md)
+- [A node that is cut off honours a revoked token for an hour (open)](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md)
+- [A removed portal key or replaced admin token can go on working (open)](2027-01-09-a36-removed-keys-work-until-a-restart.md)
+- [No alert warns that a token is about to expire (open)](2027-01-09-a38-no-warning-before-a-token-expires.md)
+- [False tokens block sign-ins through the portal (open)](2027-01-09-k137-false-tokens-block-sign-ins.md)
+- [With `ca.key` lost, a dead machine of three can't be replaced (open)](2027-01-09-k141-lost-authority-and-machine.md)
+- [An unused key in the portal's set kept a node from starting](2027-01-09-k142-portal-key-stops-node.md)
+- [Old notes brought revoked tokens back (K93)](2027-01-09-k93-notes-revived-revoked-tokens.md)
 
 ## Upgrades
 
@@ -333,6 +411,10 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)
 - [A digest gained a field, and a node could not upgrade beside 0.3.0](2027-01-09-digest-gained-a-field.md)
 - [All fixes of 0.3.0](fixed-in-0.3.0.md)
+- [A node of format 1 that missed the upgrade is not told of its removal (open)](2027-01-09-a41-old-node-never-hears-of-its-removal.md)
+- [0.3.0 and later releases differ past an id's 200th verdict (open)](2027-01-09-k138-releases-differ-past-200-verdicts.md)
+- [`upgrade finish` answers early, and 0.3.0's `verify` refuses a new export of its own seal (open)](2027-01-09-k139-finish-and-old-verify.md)
+- [The way back to 0.3.0 hides the rows of a lost history](2027-01-09-way-back-hides-rescued-rows.md)
 
 ## Voids and rules
 
@@ -381,3 +463,15 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`void --retract --verdict-id rule-N` withdrew that rule's own voids](2027-01-08-stem-withdraws-a-rules-voids.md)
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)
+- [A rule doesn't void again what its review has retracted (open)](2027-01-09-a14-review-ignores-a-later-backfill.md)
+- [After a rebuild of its verdicts, a shard falsely answers `void_came_later` (open)](2027-01-09-a15-false-void-came-later.md)
+- [Two rules on a hung cold disk delay all others (open)](2027-01-09-a25-hung-rules-delay-the-others.md)
+- [A void whose search takes over an hour is never answered (open)](2027-01-09-a26-hour-long-search-is-never-answered.md)
+- [A rule with a limit can trail by minutes, or fail (open)](2027-01-09-a40-rules-with-a-limit-trail.md)
+- [`void --retract` withdraws a void that another token has sent too (open)](2027-01-09-k146-retraction-withdraws-a-shared-void.md)
+- [K94: One backfilled row ended most nodes, and again after each restart](2027-01-09-k94-one-backfilled-row-ends-nodes.md)
+- [K95: After any backfill, ordinary repeats of one id stopped their shard](2027-01-09-k95-repeats-stop-a-shard.md)
+- [K96: Sending a backlog again stopped all click shards if voids waited on its ids](2027-01-09-k96-resent-backlog-stops-shards.md)
+- [K97: A backlog that repeated one id ended two of three nodes](2027-01-09-k97-backlog-with-a-stuck-id.md)
+- [K99: a large backfill billed an id's later copy](2027-01-09-k99-backfill-billed-a-later-copy.md)
+- [The search for a stuck id refuses other tokens' clicks (open)](2027-01-09-stuck-id-search-refuses-others.md)
