@@ -25,3 +25,26 @@ Every run is listed, in order. Each sustained the rate, and was exact in a sampl
 
 The fix's medians, 14.80 µs and a p99 of 12.75 ms, lie within the parent's ranges. That of CPU is wide, so a cost of a tenth could hide in it.
 The median p99 of reads, 10.72 ms, is 0.26 ms above the parent's range, and the two ranges overlap.
+
+## The fixes together: ed185dae against 0.4.0, 483bcf3a
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 31894 | 17.54 | 6.54 | 20.88 | 84.35 | 10.57 |
+| fixes | 24043 | 15.19 | 6.36 | 13.22 | 17.33 | 9.49 |
+| 0.4.0 | 16832 | 14.56 | 5.97 | 12.05 | 16.62 | 11.28 |
+| fixes | 25620 | 15.57 | 6.44 | 13.69 | 18.05 | 9.22 |
+| 0.4.0 | 29267 | 15.48 | 6.10 | 12.33 | 16.25 | 8.55 |
+| fixes | 25989 | 13.34 | 5.78 | 12.66 | 17.52 | 8.04 |
+
+The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.4.0, so no difference is shown.
+The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
+The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, and under 1.5 s in every other run on this page.
+
+## Not timed
+
+A comparison takes about eight minutes, and there was time for two. That left out:
+
+- Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are only in the second table, with the rest.
+- Every commit after ed185dae.
+- The highest rate, and the cases that the fixes are for: this traffic has no backfill, gap in time, growth or fault.
