@@ -18,4 +18,6 @@ So a recovery that finds its term ahead adds that lead once more, up to an hour,
 
 **What is left.** The old history still wins if the trusted machine's wall clock and the majority's both stand before its last election. The manual now says that the clock must be right.
 
+**On real nodes** the script passes. Its control confirmed the clock on the rebooted node before the word, which that node now refuses to the admin token. It passes when it asks the other node.
+
 **Test.** `ForkTest.whatIsConfirmedAfterAWordStaysThoughTheClusterTimeLags`. The other fork schedules never stop all nodes for long, so their cluster time never lags.

@@ -116,6 +116,16 @@ record ClickLogs(
                         : Optional.empty());
     }
 
+    /** Whether the shards that a pass has covered still have its rows. */
+    CompletableFuture<Boolean> haveRowsOf(Pass pass) {
+        return each(shard -> pass.end().has(shard)
+                        ? search(shard, new Search.ReadMarks(List.of(pass.end().get(shard))))
+                                .thenApply(found ->
+                                        pass.endsAt(shard, found.marks().getFirst()))
+                        : CompletableFuture.completedFuture(true))
+                .thenApply(found -> !found.values().contains(false));
+    }
+
     static ByShard<Long> positions(ByShard<Search.End> ends) {
         return ends.map(Search.End::position);
     }

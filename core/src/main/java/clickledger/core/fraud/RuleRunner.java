@@ -68,6 +68,9 @@ final class RuleRunner {
     /** Whether one of those voids is not known to have found its click. */
     private boolean inDoubt;
 
+    /** Whether the sweep's pass began after the last void was stored. Only such a pass ends a rule, so that its marks show a lost void. */
+    private boolean passCoversVoids;
+
     /** While retracting, for each shard: the position before which all voids are withdrawn, and that past the last. */
     private ByShard<Long> withdrawnTo = ByShard.none();
 
@@ -236,6 +239,7 @@ final class RuleRunner {
                         stored.work().pass(),
                         fromMs -> table.backfills().maxAgeMs(stored.rule().terms(), fromMs))
                 : sweep;
+        passCoversVoids = running.pass().isComplete() || (sweep != null && passCoversVoids);
         sweep = running;
         return running.step(fellows.rowsAStep())
                 .thenCompose(clicks -> running.isLost() ? startOver(stored) : record(stored, running.pass(), clicks))
@@ -254,20 +258,21 @@ final class RuleRunner {
         sweep = null;
         checkedThroughMs = null;
         seat.leave();
-        Work work = stored.work().next(Pass.beforeFirst(logs.map()), logs.starts(), ByShard.none());
-        return table.propose(new Stepped(id, Outcome.NEW, work)).thenApply(_ -> 0L);
+        return table.propose(new Stepped(id, Outcome.NEW, stored.work().startedOver(logs.map())))
+                .thenApply(_ -> 0L);
     }
 
     private CompletableFuture<Long> record(Stored stored, Pass pass, ByShard<List<Attempt>> clicks) {
         List<Attempt> all = clicks.values().stream().flatMap(List::stream).toList();
         Outcome before = describe(stored.rule()).outcome();
-        // A pass counts as checked only in the step after its last find, when its voids are stored.
-        boolean checked = pass.isComplete() && all.isEmpty();
-        // While clicks keep coming every pass finds some, but the voids of the one before are stored.
-        long throughMs = checked ? pass.endMs() : pass.fromMs();
         boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
                         >= stored.rule().terms().counted().toEventMs()
                 && !table.backfills().mayMeet(stored.rule().terms(), pass.endMs());
+        passCoversVoids &= all.isEmpty();
+        // A pass counts as checked only in the step after its last find, when its voids are stored.
+        boolean checked = pass.isComplete() && all.isEmpty() && (passCoversVoids || !over);
+        // While clicks keep coming every pass finds some, but the voids of the one before are stored.
+        long throughMs = checked ? pass.endMs() : pass.fromMs();
         Outcome outcome = new Outcome(
                 throughMs == 0 ? before.state() : checked && over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each unfinished rule a {@link RuleRunner} while this replica leads, and shares the leader's memory among them. */
 final class RuleRunners {
@@ -27,6 +28,9 @@ final class RuleRunners {
     private final Set<Long> reviewing = new HashSet<>();
     private boolean leading;
 
+    /** Null until this lead has met such a rule. */
+    private @Nullable DoneRules done;
+
     RuleRunners(ReplicaContext context, RuleTable table, BurstRoom room, FairQueue turns) {
         this.context = context;
         this.table = table;
@@ -39,11 +43,20 @@ final class RuleRunners {
         leading = nowLeading;
         runners.values().forEach(RuleRunner::stop);
         runners.clear();
+        if (done != null) {
+            done.stop();
+            done = null;
+        }
         table.rules().forEach(this::runIfUnfinished);
     }
 
     void runIfUnfinished(Stored stored) {
         Rule rule = stored.rule();
+        if (done != null) {
+            done.changed(rule.id());
+        } else if (leading && DoneRules.hasEndedWithVoids(stored)) {
+            done = DoneRules.watch(context, table, turns);
+        }
         boolean unfinished =
                 rule.isVoiding() || rule.outcome().state() == State.RETRACTING || stored.dueReview() != null;
         if (!unfinished && runners.containsKey(rule.id())) {

@@ -42,6 +42,11 @@ record Work(
         return new Work(step + 1, newPass, newVoidsFrom, newOutbox, reviewed);
     }
 
+    /** The next step is the first again, and the rule's voids may be anywhere. */
+    Work startedOver(ShardMap map) {
+        return next(Pass.beforeFirst(map), Pass.starts(map), ByShard.none());
+    }
+
     Work withReviewed(long times) {
         return new Work(step, pass, voidsFrom, outbox, times, outboxCosts);
     }

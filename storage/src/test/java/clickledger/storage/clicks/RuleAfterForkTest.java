@@ -23,6 +23,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.testkit.LoneControl;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -81,6 +82,30 @@ class RuleAfterForkTest {
                 .as("the clicks that the rule voided")
                 .isEqualTo(3 + newClicks);
         assertThat(outcome().state()).isEqualTo(Rule.State.WATCHING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aRuleThatIsDoneGetsItsLostVoidsBack(boolean leaderChanges) {
+        for (LoneShard shard : List.of(loser, winner)) {
+            shard.store(new Attempt("both", WATCHED, 1, START_MS, 5, null));
+            shard.advanceTo(START_MS + 3 * DAY_MS);
+        }
+        create(null);
+        long entries = control.entries();
+        control.loop().run(8000);
+        assertThat(outcome().state()).isEqualTo(Rule.State.DONE);
+        assertThat(control.entries()).as("the entries while nothing is lost").isEqualTo(entries);
+
+        serving = winner;
+        if (leaderChanges) {
+            control.restart();
+        }
+        control.loop().run(10_000);
+
+        assertThat(winner.netClicks()).as("the clicks whose voids were lost").isZero();
+        assertThat(outcome().voidedClicks()).isOne();
+        assertThat(outcome().state()).isEqualTo(Rule.State.DONE);
     }
 
     @Test

@@ -2,6 +2,7 @@ package clickledger.storage.runs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
@@ -32,6 +33,7 @@ import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.testkit.KnownIssue;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -564,6 +566,22 @@ class LedgerReplicaTest {
     private long nextRoundMs(int source, long number, long throughMs) {
         DeliverBatches delivery = new DeliverBatches(source, List.of(batchOfOneClick(number, throughMs)));
         return shard.call(delivery).pauseMs() + shard.loop().elapsedMs();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a cursor into a lost history")
+    void aFeedCursorOfAnotherHistoryIsRefused() {
+        send(NOON_MS + 1, CLICK);
+        EntryReads.Feed lost = shard.call(new EntryReads.ReadFeed(Page.first(10)));
+        assertThat(lost.entries()).hasSize(1);
+
+        shard = shard(1, true, LedgerLimits.TINY);
+        batches = 0;
+        send(NOON_MS + 2, lateClickAt(MINUTE - 5));
+
+        assertThat(catchThrowable(() -> shard.call(new EntryReads.ReadFeed(new Page(10, lost.nextCursor())))))
+                .as("the answer to a cursor into a lost history")
+                .isInstanceOf(Refusal.class);
     }
 
     private static DeltaBatch batchOfOneClick(long number, long throughMs) {
