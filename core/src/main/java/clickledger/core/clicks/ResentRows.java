@@ -83,25 +83,18 @@ final class ResentRows {
     }
 
     /**
-     * Leaves out an attempt if the shard has its id from that time. It might now be a second click, move the end of its id's
+     * Leaves out an attempt if the shard has one of the same click. It might now be a second click, move the end of its id's
      * horizon, or seem to be unbilled because it is too old.
      */
     CompletableFuture<Stored> store(RescuedAttempts request) {
         List<Attempt> attempts = request.toAttempts();
-        return search(nowMs -> {
-                    Map<Integer, Nearest> seekers = new HashMap<>();
-                    for (int place = 0; place < attempts.size(); place++) {
-                        long stampMs = request.stampsMs()[place];
-                        // A backfilled row is judged by its event time, whatever its stamp.
-                        if (attempts.get(place).backfill() == null) {
-                            seekers.put(
-                                    place, new Nearest(attempts.get(place).clickId(), stampMs, stampMs + HORIZON_MS));
-                        }
-                    }
-                    return seekers;
-                })
-                .thenCompose(found -> {
-                    List<Integer> kept = places(attempts.size(), place -> !found.containsKey(place));
+        List<SameClick> seekers = IntStream.range(0, attempts.size())
+                .mapToObj(place -> new SameClick(attempts.get(place), request.stampsMs()[place]))
+                .toList();
+        return context.readBarrier()
+                .thenCompose(_ -> searches.sweep(Query.CLUSTER, seekers))
+                .thenCompose(_ -> {
+                    List<Integer> kept = places(attempts.size(), place -> !seekers.get(place).isDone());
                     byte[] rows =
                             AttemptRows.pack(kept.stream().map(attempts::get).toList());
                     return answer(

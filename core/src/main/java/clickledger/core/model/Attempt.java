@@ -23,6 +23,12 @@ public record Attempt(
         return new Attempt(clickId, advertiserId, adId, eventTimeMs, costMicros, source, name);
     }
 
+    /** Whether it is a duplicate of a valid attempt with its id that was stamped so long before it. */
+    public boolean repeats(Attempt earlier, long laterByMs) {
+        boolean isNear = ClickRules.areNear(eventTimeMs, earlier.eventTimeMs);
+        return backfill != null ? isNear : laterByMs <= ClickRules.HORIZON_MS && (earlier.backfill == null || isNear);
+    }
+
     public ItemStatus validityAt(long stampMs) {
         return ClickRules.validity(eventTimeMs, backfill != null, stampMs);
     }

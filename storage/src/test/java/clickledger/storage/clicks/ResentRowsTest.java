@@ -3,6 +3,7 @@ package clickledger.storage.clicks;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
@@ -94,6 +95,40 @@ class ResentRowsTest {
         winner.advanceTo(START_MS + 25 * HOUR_MS);
 
         assertThat(winner.store(click(START_MS + 25 * HOUR_MS))).containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    @Test
+    void aClickIsStoredThoughABackfillHasBroughtAnOlderOneWithItsId() {
+        loser.store(click(START_MS - 120 * HOUR_MS).backfilledAs("outage"));
+        fork();
+        assertThat(loser.store(click(START_MS))).containsExactly(ItemStatus.ACCEPTED);
+
+        rescue();
+
+        assertThat(winner.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aBackfilledRowIsArchivedOnceHoweverOftenItIsSent() {
+        loser.store(click(START_MS - 120 * HOUR_MS).backfilledAs("outage"));
+        winner.advanceTo(START_MS + 30 * HOUR_MS);
+
+        rescue();
+        rescue();
+
+        assertThat(winner.call(new ReadClickStatus()).counters().attempts()).isOne();
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aClickThatWasBackfilledDaysLaterIsKnownAndNotTooOld() {
+        loser.store(click(START_MS));
+        winner.advanceTo(START_MS + 50 * HOUR_MS);
+        winner.store(click(START_MS).backfilledAs("lost"));
+
+        rescue();
+
+        assertThat(winner.call(new ReadClickStatus()).counters().attempts()).isOne();
     }
 
     private void confirmAVoidWithNoTimeInTheLoser() {
