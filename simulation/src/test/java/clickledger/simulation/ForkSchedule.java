@@ -20,6 +20,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
@@ -357,6 +358,22 @@ final class ForkSchedule {
             crashed.crash();
             crashed.start();
         }
+    }
+
+    /** A token is revoked in the history that loses. Gives it as the cluster has it once all nodes are back. */
+    Token revokeInLosingHistory(boolean checkpointed) {
+        awaitReady(world.nodes());
+        createToken("edge");
+        forget(ShardId.CONTROL, () -> {
+            inspector.ask(ShardId.CONTROL, new TokenRequests.Revoke("edge", "test", "admin's"));
+            if (checkpointed) {
+                scheduler.runFor(60_000);
+            }
+        });
+        return inspector
+                .ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10))
+                .tokens()
+                .getFirst();
     }
 
     /** The shard loses the history in which the first day was sealed, and the others keep it. Says whether the next day seals. */

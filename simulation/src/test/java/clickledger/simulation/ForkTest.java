@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Confirmed clicks that only one node still holds are set aside, and billed once after an operator has sent them again. */
 @Order(2)
@@ -100,6 +102,14 @@ class ForkTest {
     @Test
     void aDrainedReplicaGoesThoughItsCopyFillsTheDisk() {
         drain(DrainedReplicaTest::leaveNoRoomForACopy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRevocationOfTheLosingHistoryStands(boolean checkpointed) {
+        assertThat(new ForkSchedule(1).revokeInLosingHistory(checkpointed).revoked())
+                .as("the confirmed revocation")
+                .isNotNull();
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,11 +160,8 @@ final class DroppedHistory {
         isOneLog = false;
         return disk.list(folder).stream()
                 .filter(name -> name.matches("\\d{10}"))
-                .map(name -> () -> {
-                    Rescued rescued = read(folder + "/" + name, RESCUED_FORMAT, Rescued.class);
-                    return Optional.of(
-                            new ReadyMade(Wire.decode(rescued.request(), Request.class), rescued.committed()));
-                });
+                .map(name -> () -> Optional.of(
+                        read(folder + "/" + name, RESCUED_FORMAT, Rescued.class).toSpan()));
     }
 
     private <T> T read(String path, int format, Class<T> type) throws IOException {
@@ -177,32 +173,15 @@ final class DroppedHistory {
     }
 
     /** A file that release 0.3.0 left in {@code rescued/}. */
-    private record Rescued(byte[] request, long notBeforeMs, boolean committed) {}
-
-    /** Its request, of rows that the release had already found the shard to lack. */
-    private record ReadyMade(Request<?> request, boolean isCommitted) implements Span {
-        @Override
-        public long rows() {
-            return switch (request) {
+    private record Rescued(byte[] request, long notBeforeMs, boolean committed) {
+        Span toSpan() {
+            Request<?> decoded = Wire.decode(request, Request.class);
+            long rows = switch (decoded) {
                 case RescuedAttempts attempts -> attempts.stampsMs().length;
                 case RescuedVerdicts verdicts -> verdicts.rows().size();
                 default -> 1;
             };
-        }
-
-        @Override
-        public CompletableFuture<OrphanScanner.Presence> findIn(OrphanScanner.Leader leader) {
-            return CompletableFuture.completedFuture(OrphanScanner.Presence.OTHER);
-        }
-
-        @Override
-        public List<String> files() {
-            return List.of();
-        }
-
-        @Override
-        public List<Request<?>> requests(FileStore files, boolean committed) {
-            return List.of(request);
+            return new OrphanScanner.ReadyMade(decoded, rows, committed);
         }
     }
 }

@@ -70,7 +70,7 @@ public final class Quarantine {
     /** Keeps what a replica that stays is about to give up: perhaps a part of its archive, and the commands that follow. */
     public Done keep(ShardId shard, ReplacedArchive archive, List<LogPayload> commands, long lastTerm)
             throws IOException {
-        if (!archive.files.isEmpty() || anyHoldsRows(shard, commands)) {
+        if (!archive.files.isEmpty() || !archive.records.isEmpty() || anyHoldsRows(shard, commands)) {
             add(shard, () -> folders.write(shard, archive, commands, lastTerm));
         }
         return Done.DONE;

@@ -67,8 +67,11 @@ public final class ReplacedArchive {
                         .forEach(named -> files.remove(named.name()));
             }
         }
-        // A segment is kept with all of its files, or not at all.
-        records.removeIf(record -> filesOf.apply(record).stream().noneMatch(files::contains));
+        // A segment is kept with all of its files, or not at all. A record that names none holds its rows itself.
+        records.removeIf(record -> {
+            List<String> named = filesOf.apply(record);
+            return !named.isEmpty() && named.stream().noneMatch(files::contains);
+        });
         records.stream().map(filesOf).forEach(files::addAll);
     }
 

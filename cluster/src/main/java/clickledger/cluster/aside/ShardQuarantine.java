@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
  *       if there is {@link LossEvidence}. Otherwise it stays for a while, in case an operator knows better.
  * </ul>
+ *
+ * <p>The control shard's rows are revocations of tokens. Nothing undoes one, so none can come too late, and they need no operator.
  */
 final class ShardQuarantine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardQuarantine.class);
@@ -150,7 +152,7 @@ final class ShardQuarantine {
     void resend() {
         if (!isResending()) {
             resent = Resent.NONE;
-            resending = forEachCase(this::resend);
+            resending = forEachCase(shard.equals(ShardId.CONTROL) ? this::revokeAgain : this::resend);
         }
     }
 
@@ -174,6 +176,9 @@ final class ShardQuarantine {
     }
 
     private CompletableFuture<Done> check(Case each) {
+        if (shard.equals(ShardId.CONTROL)) {
+            return each.isListed() ? Steps.done() : revokeAgain(each);
+        }
         if (each.missingRows == null && !each.isUnreadable()) {
             return compare(each).thenCompose(missing -> decide(each, missing));
         }
@@ -189,6 +194,21 @@ final class ShardQuarantine {
                 .count();
         long ageMs = machine.wallClock().millis() - each.drop.id();
         return newer >= MAX_UNCONFIRMED || ageMs >= KEEP_UNCONFIRMED_MS ? delete(each) : Steps.done();
+    }
+
+    private CompletableFuture<Done> revokeAgain(Case each) {
+        return read(each)
+                .thenCompose(missing -> missing.resend().thenCompose(_ -> {
+                    if (missing.unread() != null) {
+                        if (each.failedReads + 1 < READS_BEFORE_GIVING_UP) {
+                            each.failedReads++;
+                            return Steps.done();
+                        }
+                        // Damage is often why it was dropped.
+                        LOG.warn("cannot search all of {} for revocations: {}", folderOf(each), missing.unread());
+                    }
+                    return delete(each);
+                }));
     }
 
     private boolean followsLoss(Case each) {
@@ -243,17 +263,20 @@ final class ShardQuarantine {
         return missing.history().hasDamage() ? "sent again, but a part of the log fails its checksums" : null;
     }
 
-    private CompletableFuture<MissingRows> compare(Case each) {
+    private CompletableFuture<MissingRows> read(Case each) {
         Drop drop = each.drop;
         return loop.blocking(() -> new DroppedHistory(machine.data(), drop, replicas))
-                .thenCompose(history -> MissingRows.find(loop, history, leader))
-                .thenApply(missing -> {
-                    each.lastTerm = missing.history().lastTerm();
-                    each.problem = missing.unread();
-                    each.missingRows = each.problem == null ? missing.rows() : null;
-                    each.failedReads += each.problem == null ? 0 : 1;
-                    return missing;
-                });
+                .thenCompose(history -> MissingRows.find(loop, history, leader));
+    }
+
+    private CompletableFuture<MissingRows> compare(Case each) {
+        return read(each).thenApply(missing -> {
+            each.lastTerm = missing.history().lastTerm();
+            each.problem = missing.unread();
+            each.missingRows = each.problem == null ? missing.rows() : null;
+            each.failedReads += each.problem == null ? 0 : 1;
+            return missing;
+        });
     }
 
     private CompletableFuture<Done> setAside(Case each) {

@@ -94,7 +94,8 @@ final class ResentRows {
         return context.readBarrier()
                 .thenCompose(_ -> searches.sweep(Query.CLUSTER, seekers))
                 .thenCompose(_ -> {
-                    List<Integer> kept = places(attempts.size(), place -> !seekers.get(place).isDone());
+                    List<Integer> kept =
+                            places(attempts.size(), place -> !seekers.get(place).isDone());
                     byte[] rows =
                             AttemptRows.pack(kept.stream().map(attempts::get).toList());
                     return answer(

@@ -39,7 +39,9 @@ final class SameClick implements IdHistory.Seeker {
     public void take(StoredAttempt stored) {
         long laterByMs = stampMs - stored.stampMs();
         isFound |= stored.decision() != Decision.INVALID
-                && (laterByMs >= 0 ? row.repeats(stored.attempt(), laterByMs) : stored.attempt().repeats(row, -laterByMs));
+                && (laterByMs >= 0
+                        ? row.repeats(stored.attempt(), laterByMs)
+                        : stored.attempt().repeats(row, -laterByMs));
     }
 
     /** Whether it has found one. */

@@ -16,6 +16,7 @@ import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ControlContext.Entry;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -29,6 +30,7 @@ import clickledger.core.tokens.TokenTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,11 @@ public final class ControlReplica implements Replica {
             public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
                 CreditKeeper.rebuild(spec, files, load(checkpoint).get(CreditKeeper.NAME), lost);
                 return checkpoint;
+            }
+
+            @Override
+            public Optional<OrphanScanner> orphanScanner() {
+                return Optional.of(new ControlOrphanScanner());
             }
 
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.

@@ -48,6 +48,24 @@ public interface OrphanScanner {
         List<Request<?>> requests(FileStore files, boolean committed);
     }
 
+    /** One request, whose rows the shard is taken to lack. */
+    record ReadyMade(Request<?> request, long rows, boolean isCommitted) implements Span {
+        @Override
+        public CompletableFuture<Presence> findIn(Leader leader) {
+            return CompletableFuture.completedFuture(Presence.OTHER);
+        }
+
+        @Override
+        public List<String> files() {
+            return List.of();
+        }
+
+        @Override
+        public List<Request<?>> requests(FileStore files, boolean committed) {
+            return List.of(request);
+        }
+    }
+
     /** Nothing for a record that is no write. A record is a log's command, or one that {@link #archive} gave. */
     Optional<Span> decode(byte[] record);
 

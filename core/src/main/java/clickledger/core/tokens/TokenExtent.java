@@ -41,7 +41,7 @@ public record TokenExtent(
         return offset < changes.size() && changes.get(offset).equals(last);
     }
 
-    private static List<FileRef> volumesOf(TokenTable.State state) {
+    static List<FileRef> volumesOf(TokenTable.State state) {
         return Objects.requireNonNullElse(state.volumes(), List.of());
     }
 }

@@ -35,7 +35,7 @@ public final class TokenRequests {
     public record Revoke(String name, String by, String adminSha256) implements Request<Token> {}
 
     /**
-     * Repeats a revocation that a replica of release 0.3.0 had to drop. It does nothing to a token that was created after it, or to the last
+     * Repeats a revocation that a replica had to drop. It does nothing to a token that was created after it, or to the last
      * operator's.
      *
      * @param adminSha256 given exactly if the name is the admin token's

@@ -228,7 +228,7 @@ public final class TokenTable implements Concern {
         }
     }
 
-    /** One that is refused must not be logged, since a node of release 0.3.0 repeats the revocations in entries that it drops. */
+    /** One that is refused must not be logged, since a node repeats the revocations in entries that it drops. */
     private Entry revocation(Revoke request, Token.Act act) {
         if (isLastOperator(request.name(), request.adminSha256())) {
             throw lastOperator(request.name());

@@ -1,6 +1,7 @@
 package clickledger.simulation.world;
 
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
@@ -15,6 +16,7 @@ import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -103,7 +105,12 @@ class Observer implements Replica {
 
             @Override
             public Optional<OrphanScanner> orphanScanner() {
-                return group.shard().kind() == ShardId.Kind.CLICK ? real.orphanScanner() : Optional.empty();
+                return real.orphanScanner()
+                        .flatMap(ofClicks -> switch (group.shard().kind()) {
+                            case CLICK -> Optional.of(ofClicks);
+                            case CONTROL -> ControlReplica.factory(Map.of()).orphanScanner();
+                            case LEDGER -> Optional.empty();
+                        });
             }
 
             @Override

@@ -12,6 +12,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.tokens.DroppedRevocations;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
@@ -25,8 +26,10 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -59,6 +62,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private volatile CompletableFuture<Done> paging = CompletableFuture.completedFuture(Done.DONE);
     private volatile long confirmedMs;
     private volatile Admin admin;
+
+    /** The revoked tokens of a history that the control shard has lost, until it has revoked them too. */
+    private final Queue<Token> lostRevocations = new ConcurrentLinkedQueue<>();
 
     private final SeenTokensFile file;
     private final CutOffTime cutOff;
@@ -125,7 +131,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         }
         cutOff.save();
         Futures.whenDone(
-                follow().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
+                follow().thenCompose(_ -> passOnLostRevocations())
+                        .thenCompose(_ -> passOnAdminRevocation())
+                        .exceptionallyCompose(_ -> refreshFromAnyReplica()),
                 (_, failure) -> {
                     if (failure != null) {
                         LOG.debug("the tokens can't be refreshed now", failure);
@@ -155,6 +163,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                             if (asker == copy && !apply(asker, asked, changes, true)) {
                                 LOG.warn("the control shard has lost changes of tokens, so this node reads all anew");
                                 operatorsAtStart = SeenOperators.NONE;
+                                lostRevocations.addAll(asker.revoked);
                                 copy = new TokenCopy(Long.MAX_VALUE);
                             }
                             if (asker != copy || changes.more()) {
@@ -299,6 +308,21 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                 .filter(replica -> replica.shard().equals(ShardId.CONTROL))
                 .map(ReplicaReport::voters)
                 .anyMatch(voters -> 2 * voters.stream().filter(ids::contains).count() > voters.size());
+    }
+
+    private CompletableFuture<Done> passOnLostRevocations() {
+        TokenCopy known = copy;
+        while (known.isLoaded() && !lostRevocations.isEmpty()) {
+            Token token = lostRevocations.element();
+            if (known.lacksRevocationOf(token, adminHash)) {
+                return shards.callLeader(ShardId.CONTROL, DroppedRevocations.of(token), TIMEOUT_MS)
+                        .thenRun(lostRevocations::remove)
+                        .thenCompose(_ -> follow())
+                        .thenCompose(_ -> passOnLostRevocations());
+            }
+            lostRevocations.remove();
+        }
+        return CompletableFuture.completedFuture(Done.DONE);
     }
 
     private CompletableFuture<Done> passOnAdminRevocation() {

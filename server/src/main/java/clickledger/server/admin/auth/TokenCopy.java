@@ -47,6 +47,9 @@ final class TokenCopy {
     /** Their hashes. Used by the worker alone. */
     final List<String> revokedAdmins = new ArrayList<>();
 
+    /** Used by the worker alone. */
+    final List<Token> revoked = new ArrayList<>();
+
     /** A replica that is no leader is believed from this version on. */
     final long believedFrom;
 
@@ -100,6 +103,14 @@ final class TokenCopy {
         return true;
     }
 
+    /** Whether this history has the token, and has not revoked it. The admin token is in none until it is revoked. */
+    boolean lacksRevocationOf(Token token, ByteBuffer adminHash) {
+        ByteBuffer hash = hashOf(token);
+        return hash.equals(adminHash)
+                ? !revokedNames.containsKey(hash)
+                : callers.containsKey(hash) || suspended.containsKey(hash);
+    }
+
     private static ByteBuffer hashOf(Token token) {
         return ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
     }
@@ -121,6 +132,7 @@ final class TokenCopy {
             }
         } else {
             revokedNames.put(hash, token.name());
+            revoked.add(token);
             if (token.name().equals(Token.ADMIN)) {
                 revokedAdmins.add(token.sha256());
             }

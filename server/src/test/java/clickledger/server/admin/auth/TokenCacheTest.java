@@ -162,6 +162,30 @@ class TokenCacheTest {
                 .isNull();
     }
 
+    /** A node with no control replica may be the only one left that has heard of it. */
+    @Test
+    void aRevocationThatTheControlShardHasLostIsPassedOn() throws IOException {
+        cache.close();
+        cache = new TokenCache(shards, List::of, shards.tokenConfig(configDir, adminToken, false), new Clocked());
+        LoneControl before = new LoneControl(FakeCluster.SPEC);
+        LoneControl after = new LoneControl(FakeCluster.SPEC);
+        Stream.of(before, after).forEach(control -> control.ask(creation("edge", SECRET)));
+        before.ask(new TokenRequests.Revoke("edge", "admin", cache.adminSha256()));
+        shards.on(ReadChanges.class, (_, read) -> before.ask(read));
+        cache.refresh().join();
+
+        shards.on(ReadChanges.class, (_, read) -> after.ask(read));
+        shards.on(TokenRequests.RevokeAgain.class, (_, again) -> after.ask(again));
+        cache.poll();
+
+        await().until(() -> cache.revokedName(SECRET) != null);
+        assertThat(after.ask(new TokenRequests.ListTokens("", 1))
+                        .tokens()
+                        .getFirst()
+                        .revoked())
+                .isNotNull();
+    }
+
     /** As after {@code lost-disks-are-gone}. The shard may have gone further than before by the time that the node asks. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 5})
