@@ -11,6 +11,9 @@ The restore of its snapshot failed on another. So the backup had seen the true c
 
 **Cause.** `BackedUpFiles.has` answered no for any `IOException`, though `BlobStore` says that only an `UnreadableException` means lost bytes. `ShardBackup.verify` then wrote the object anew, and counted it as mended.
 
-**Fix.** A reading that fails three times for any other reason fails the backup, with the store's answer. The snapshot stays, and that backup prunes nothing more.
+**Fix.** A reading that the store forbids with 403 fails the backup, with the store's answer. The snapshot stays, and that backup prunes nothing more.
+
+**Failed attempt.** The first fix failed the backup on any error that came three times. The independent check of that fix flipped one bit on MinIO's own disk, which MinIO answers with 503.
+`backup --recheck` then failed for good, where 0.4.0 had copied the file again. `anObjectOnWhichTheStoreFailsIsToBeCopiedAgain` now holds that.
 
 **Test.** `BackedUpFilesTest.aLastingRefusalIsNoDamage`.

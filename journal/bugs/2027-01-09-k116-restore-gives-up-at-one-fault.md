@@ -12,6 +12,8 @@ K116. The independent check of outside programs found it, on 0.4.0.
 
 A restore waits only once the bucket has answered, so a mistyped address still fails at once. A backup doesn't wait, since it holds the shards' batches meanwhile, and the next goes on from its files.
 
+**Failed attempt.** The first fix knew expired keys by their error's code. The independent check of it showed that the answer to a `HEAD` has no body, and so no code. A restore now waits out any 400.
+
 **Not chosen.** The check suggested accepting an object of the right size after `NoSuchUpload`. But an upload may be replacing a damaged object of that very size.
 
 **Open.** A restore that is stopped all the same begins from nothing when it is run again. That belongs with K117, which needs a second restore to know what the first has left.

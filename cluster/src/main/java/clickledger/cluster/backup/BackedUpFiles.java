@@ -5,7 +5,6 @@ import clickledger.cluster.blob.Rereading;
 import clickledger.cluster.blob.SmallBlob;
 import clickledger.cluster.files.NamedFile;
 import clickledger.cluster.files.ScrubProgress;
-import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -38,7 +37,6 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     static final String SCRUBBED = "scrubbed";
 
     private static final int FORMAT = 1;
-    private static final int TRIES = 3;
 
     /** A note's number, divided by this, is at least that of the newest snapshot when it was made. */
     private static final long NOTES_PER_SNAPSHOT = 1_000_000;
@@ -49,24 +47,21 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
         return OWN_NAME.matcher(name).matches();
     }
 
-    /** Without {@code readThrough} it trusts a file that has the right size. With it, it throws if the store keeps refusing, which a restore would meet too. */
+    /**
+     * Without {@code readThrough} it trusts a file that has the right size. Some stores fail on an object that has rotted, which a new copy
+     * mends. But it throws if reading is forbidden, since a restore would meet that for other files too.
+     */
     boolean has(FileRef file, boolean readThrough) {
-        for (int tries = 1; ; tries++) {
-            try {
-                if (readThrough) {
-                    check(file);
-                }
-                return store.sizeBytes(path(file)) == file.sizeBytes();
-            } catch (UnreadableException | DamagedFileException _) {
-                return false;
-            } catch (IOException e) {
-                if (!readThrough) {
-                    return false;
-                }
-                if (tries == TRIES) {
-                    throw new UncheckedIOException("a file of the backup can't be read back: " + e.getMessage(), e);
-                }
+        try {
+            if (readThrough) {
+                check(file);
             }
+            return store.sizeBytes(path(file)) == file.sizeBytes();
+        } catch (IOException | DamagedFileException e) {
+            if (readThrough && e instanceof BlobStore.ForbiddenException forbidden) {
+                throw new UncheckedIOException("a file of the backup can't be read back: " + e.getMessage(), forbidden);
+            }
+            return false;
         }
     }
 

@@ -18,6 +18,13 @@ import java.util.zip.CheckedOutputStream;
  * <p>An {@link UnreadableException} means that stored bytes are lost. Any other failure may pass.
  */
 public interface BlobStore extends AutoCloseable {
+    /** The store forbids the call, as it does for an object in an archival class. */
+    final class ForbiddenException extends IOException {
+        public ForbiddenException(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     /** Then no lock keeps a second writer out, its reads are billed, and its keeper looks after its disks. */
     default boolean isBucket() {
         return false;

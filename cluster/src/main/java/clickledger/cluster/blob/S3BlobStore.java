@@ -38,6 +38,8 @@ public final class S3BlobStore implements BlobStore {
     private static final int PART_BYTES = 8 << 20;
     private static final int READ_BYTES = 1 << 16;
     private static final Duration CONFLICT_PATIENCE = Duration.ofSeconds(10);
+    private static final int BAD_REQUEST = 400;
+    private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
@@ -245,12 +247,12 @@ public final class S3BlobStore implements BlobStore {
         }
     }
 
-    /** Keys that have expired may be renewed in their file. */
+    /** Keys that have expired may be renewed in their file. They get 400, which for a HEAD has no body to say why. */
     private static boolean isRefusal(RuntimeException failure) {
         return failure instanceof AwsServiceException answer
                 && answer.statusCode() < SERVER_ERROR
                 && !answer.isThrottlingException()
-                && !"ExpiredToken".equals(answer.awsErrorDetails().errorCode());
+                && answer.statusCode() != BAD_REQUEST;
     }
 
     private static boolean hasStatus(IOException failure, int status) {
@@ -258,7 +260,10 @@ public final class S3BlobStore implements BlobStore {
     }
 
     private IOException failure(String key, RuntimeException cause) {
-        return new IOException("cannot use " + describe(key) + ": " + cause.getMessage(), cause);
+        String message = "cannot use " + describe(key) + ": " + cause.getMessage();
+        return cause instanceof S3Exception answer && answer.statusCode() == FORBIDDEN
+                ? new ForbiddenException(message, cause)
+                : new IOException(message, cause);
     }
 
     /** Holds one part in memory. An object that fits in one takes a single request. Some stores want all parts but the last to have one size. */

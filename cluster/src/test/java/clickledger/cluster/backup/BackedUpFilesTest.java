@@ -59,7 +59,7 @@ class BackedUpFilesTest {
     void aLastingRefusalIsNoDamage() {
         BackedUpFiles refusing = answering((_, method, arguments) -> {
             if (method.getName().equals("read")) {
-                throw new IOException("it is in an archival class");
+                throw new BlobStore.ForbiddenException("it is in an archival class", null);
             }
             return method.invoke(sound.store(), arguments);
         });
@@ -67,6 +67,15 @@ class BackedUpFilesTest {
         assertThatException()
                 .isThrownBy(() -> refusing.has(file, true))
                 .withMessageContainingAll("can't be read back", "archival class");
+    }
+
+    @Test
+    void anObjectOnWhichTheStoreFailsIsToBeCopiedAgain() {
+        BackedUpFiles failing = answering((_, _, _) -> {
+            throw new IOException("503");
+        });
+
+        assertThat(failing.has(file, true)).isFalse();
     }
 
     private BackedUpFiles answering(InvocationHandler store) {

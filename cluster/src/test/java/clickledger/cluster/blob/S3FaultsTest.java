@@ -81,11 +81,15 @@ class S3FaultsTest {
     void itWaitsOutThrottlingAndExpiredKeysButNoRefusal() throws IOException {
         script.add(answer(200, "one"));
         script.addAll(Collections.nCopies(3, error(503, "SlowDown")));
-        script.addAll(List.of(error(400, "ExpiredToken"), answer(200, "two"), error(403, "AccessDenied")));
+        script.addAll(
+                List.of(error(400, "ExpiredToken"), answer(400, ""), answer(200, "two"), error(403, "AccessDenied")));
 
         assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("one");
         assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
-        assertThatIOException().isThrownBy(() -> store.get("a")).withMessageContaining("403");
+        assertThatIOException()
+                .isThrownBy(() -> store.get("a"))
+                .isInstanceOf(BlobStore.ForbiddenException.class)
+                .withMessageContaining("403");
     }
 
     @Test
