@@ -1,4 +1,4 @@
-# Expired keys still end a restore, if it asks for a size first (open)
+# Expired keys still end a restore, if it asks for a size first
 
 **Found by** the independent check of the fixes for money and backups, made by a model. It is a part of K116 that d6034383 left.
 
@@ -12,3 +12,5 @@ If only GETs are refused, it waits and succeeds. The proxy plays the store's ans
 **Suggested fix.** After a 400 or 403 with no code, ask for the object's first byte with a GET, and judge that answer. Until then, renew the keys in their file before they expire.
 
 **Script.** `system-tests/src/test/resources/known-issues/promises/expired_keys_end_restore.py`.
+
+**Fix, made since.** A restore waits out any 400. `S3FaultsTest.itWaitsOutThrottlingAndExpiredKeysButNoRefusal` holds that.

@@ -1,4 +1,4 @@
-# A file that the store knows to be damaged is never copied again (open)
+# A file that the store knows to be damaged is never copied again
 
 **Found by** the independent check of the fixes for money and backups, made by a model. 580ab90c caused it.
 
@@ -14,3 +14,5 @@ as an error, and not as wrong bytes.
 **Suggested fix.** Copy the file again first. Then fail the backup if the answer was a refusal (4xx), which other files probably share, or if the new copy can't be read either.
 
 **Script.** `system-tests/src/test/resources/known-issues/promises/rotten_object_stops_backups.py`.
+
+**Fix, made since.** Only a 403 fails the backup. `BackedUpFilesTest.anObjectOnWhichTheStoreFailsIsToBeCopiedAgain` holds that.

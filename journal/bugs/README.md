@@ -39,6 +39,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A second restore trips over what the first has left (open)](2027-01-09-k117-second-restore-trips-over-the-first.md)
 - [A backup stops a quiet shard's only warm replica (open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
 - [`found` accepts a restore that never ended (open)](2027-01-09-unfinished-restore-is-founded.md)
+- [Expired keys still end a restore, if it asks for a size first](2027-01-09-expired-keys-end-restore.md)
+- [A file that the store knows to be damaged is never copied again](2027-01-09-rotten-object-stops-backups.md)
 
 ## Changing the nodes
 
@@ -216,6 +218,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [An earlier host's boot mark proved an old copy (K90)](2027-01-09-k90-earlier-host-proved-an-old-copy.md)
 - [`lost-disks-are-gone` outlived its loss, and gave up two intact disks (K91)](2027-01-09-k91-consent-outlived-its-loss.md)
 - [A late `nodes trust` vouched for another disk (K92)](2027-01-09-k92-late-word-vouched-for-another-disk.md)
+- [A resend called a confirmed click known, and deleted its only copy](2027-01-09-k122-resend-called-a-click-known.md)
+- [A rule that was done lost its voids, and still claimed them](2027-01-09-k123-done-rule-lost-its-voids.md)
+- [After lost history, cursors of the feed and of spend pass over new entries (open)](2027-01-09-k124-cursors-skip-after-lost-history.md)
 
 ## Replicas, disks and the network
 
@@ -355,6 +360,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A test looked back at a watermark that later clicks could share](2027-01-08-test-looked-back-at-a-shared-watermark.md)
 - [A test's sick node held up its sound one](2027-01-08-test-nodes-shared-a-lock.md)
 - [Tests let go of ports that they still needed](2027-01-08-tests-let-go-of-their-ports.md)
+- [The test of a leader that cannot write its statement rested on its seed](2027-01-09-pinned-test-of-a-failing-statement.md)
 
 ## The console
 
@@ -396,6 +402,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [With `ca.key` lost, a dead machine of three can't be replaced (open)](2027-01-09-k141-lost-authority-and-machine.md)
 - [An unused key in the portal's set kept a node from starting](2027-01-09-k142-portal-key-stops-node.md)
 - [Old notes brought revoked tokens back (K93)](2027-01-09-k93-notes-revived-revoked-tokens.md)
+- [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
 
 ## Upgrades
 
@@ -475,3 +482,6 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [K97: A backlog that repeated one id ended two of three nodes](2027-01-09-k97-backlog-with-a-stuck-id.md)
 - [K99: a large backfill billed an id's later copy](2027-01-09-k99-backfill-billed-a-later-copy.md)
 - [The search for a stuck id refuses other tokens' clicks (open)](2027-01-09-stuck-id-search-refuses-others.md)
+- [Backfilled clicks can escape all rules (open)](2027-01-09-k100-backfill-escapes-rules.md)
+- [After a backfill, a preview names another click than the void does (open)](2027-01-09-k101-preview-after-a-backfill.md)
+- [A gap's replay loses a void that has no event time (open)](2027-01-09-step-loses-replayed-void.md)

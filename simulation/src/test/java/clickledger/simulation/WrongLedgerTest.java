@@ -32,8 +32,23 @@ class WrongLedgerTest {
 
     @Test
     void aLeaderThatAloneCannotWriteItsStatementHoldsUpNoSeal() {
+        Runs.all(
+                        IntStream.range(0, 4).boxed().toList(),
+                        seed -> "seed " + seed,
+                        seed -> sealWithoutItsStatement(seed, true))
+                .forEach(leader -> assertThat(leader.report().mends())
+                        .anyMatch(mend -> mend.lastDetail().endsWith("so it copied another replica's state")));
+    }
+
+    @Test
+    void ifItMayTurnToStoringItGetsTheStatementToo() {
+        assertThat(sealWithoutItsStatement(0, false).dataDisk().paths("ledger-0/files/.*statement"))
+                .isNotEmpty();
+    }
+
+    private static Node sealWithoutItsStatement(int seed, boolean mustCompute) {
         AtomicInteger wrongNode = new AtomicInteger();
-        Schedule schedule = new Schedule(0, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+        Schedule schedule = new Schedule(seed, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
             Replica.Factory ledger = LedgerReplica.factory(
                     (files, mends) -> Interposer.wrap(
                             RunStore.class, new PackedRunStore(files, mends), "writeStatement", (period, write) -> {
@@ -49,6 +64,9 @@ class WrongLedgerTest {
             schedule.sendThenSkip(8, 60_000);
         }
         schedule.world().scheduler().runFor(60_000);
+        if (mustCompute) {
+            schedule.world().group(ShardId.ledger(0)).keepAllComputing();
+        }
         Node leader = schedule.world().group(ShardId.ledger(0)).members().stream()
                 .filter(Member::believesItLeads)
                 .findAny()
@@ -61,8 +79,7 @@ class WrongLedgerTest {
         schedule.world().scheduler().runFor(60_000);
 
         schedule.audit(endMs);
-        assertThat(leader.report().mends())
-                .anyMatch(mend -> mend.lastDetail().endsWith("so it copied another replica's state"));
+        return leader;
     }
 
     private static Schedule.Outcome run(int seed) {
