@@ -6,14 +6,15 @@
 
 **It takes** a bare majority with no quorum, of which only one node takes the operator's token. The runbook's step for a change of `state.dir` leaves just that.
 
-**How it showed.** Node 3 was down, and nodes 1 and 2 had rebooted with a new `state.dir`. After `seen-tokens` was deleted on node 2, `status` worked. `nodes trust` failed six times of six with
+**How it showed.** Node 3 was down, and nodes 1 and 2 had rebooted with a new `state.dir`. After `seen-tokens` was deleted on node 2, `status` worked. `nodes trust` failed nine times of ten, in two runs, with
 "this node doesn't know the token", which names no node. With node 2's `--url` it worked at once, for both nodes.
 
-**Cause.** `NodesCommand.vouchFor` makes two calls, and the client takes the nodes in turn. The `GET` is repeated until it meets the node that takes the token, so the `POST` always goes to another.
+**Cause.** `NodesCommand.vouchFor` makes two calls, and the client takes the nodes in turn. The `GET` is repeated until it meets the node that takes the token, so the `POST` goes to the next.
 It is not repeated after a 503, on purpose, though the run that it names would now make that safe.
 
 **Suggested fix,** not tried. Send the word to the node that has answered the `GET`.
 
-**A second fault** is in the runbook. If `admin` is revoked, as the manual allows, deleting `seen-tokens` lets no token in.
+**A second fault** was in the runbook. If `admin` is revoked, as the manual allows, deleting `seen-tokens` lets no token in: `admin` got 401, and an operator's token 503.
+A new admin token did get in, and the runbook now says so.
 
-**Test.** `known-issues/operator/trust_meets_the_wrong_node.py`, in the resources of the system tests. With `--revoked` it shows the second fault.
+**Test.** `known-issues/operator/trust_meets_the_wrong_node.py`, in the resources of the system tests. With `--revoked` it follows the corrected runbook.
