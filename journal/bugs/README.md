@@ -314,6 +314,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Setting `state.dir` a second time loses the roster and the founding](2027-01-09-state-dir-again-loses-state.md)
 - [`status` doesn't name the lost files that keep a shard from starting (open)](2027-01-09-status-hides-files-that-stop-a-shard.md)
 - [A torn last sector of the log ends a shard (open)](2027-01-09-torn-sector-ends-shard.md)
+- [A killed local node counted as ended too soon, and was not started again](2027-01-09-killed-node-counted-as-ended.md)
 
 ## Seals and audits
 
@@ -361,6 +362,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A test's sick node held up its sound one](2027-01-08-test-nodes-shared-a-lock.md)
 - [Tests let go of ports that they still needed](2027-01-08-tests-let-go-of-their-ports.md)
 - [The test of a leader that cannot write its statement rested on its seed](2027-01-09-pinned-test-of-a-failing-statement.md)
+- [A test deleted a file that one replica then wrote again](2027-01-09-test-lost-a-file-that-a-replica-rewrote.md)
 
 ## The console
 

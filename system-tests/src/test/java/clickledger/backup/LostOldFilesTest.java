@@ -6,8 +6,13 @@ import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
 import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.files.StoredCheckpoint;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.contract.ManualCluster;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.replica.ShardId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.testkit.KnownIssue;
@@ -39,8 +44,7 @@ class LostOldFilesTest {
             cluster.publish();
             backUp(cluster, "backups").succeeded();
             sealThreeDays(cluster);
-            // So that every replica's checkpoint names the file.
-            backUp(cluster, "elsewhere").succeeded();
+            checkpointEveryReplica(cluster);
             cluster.local().kill();
             deleteAll(cluster.local().directory(), "statement");
             cluster.startAll();
@@ -100,6 +104,20 @@ class LostOldFilesTest {
     private static void sealThreeDays(ManualCluster cluster) {
         cluster.setClock(LATER);
         cluster.awaitSeal("2027-01-07");
+    }
+
+    /** A backup waits for one replica's checkpoint only, and a replica with an earlier one would write the lost file again. */
+    private void checkpointEveryReplica(ManualCluster cluster) throws IOException {
+        backUp(cluster, "elsewhere").succeeded();
+        Snapshot taken = new BackupFolder(folder.resolve("elsewhere")).read("000001");
+        for (LocalNode node : cluster.local().nodes()) {
+            for (ShardId shard : taken.shardMap().allShards()) {
+                eventually()
+                        .until(() -> StoredCheckpoint.read(new LocalDisk(node.dataDir()), shard)
+                                .filter(own -> own.index() >= taken.of(shard).index())
+                                .isPresent());
+            }
+        }
     }
 
     private Command backUp(ManualCluster cluster, String name) {

@@ -94,11 +94,14 @@ public record LocalNode(int id, Path directory) {
         Polling.until(GRACEFUL_STOP, () -> hasEnded(process));
     }
 
-    /** One that nobody has reaped yet counts as alive, but has only its first thread left. */
+    /** One that nobody has reaped yet counts as alive. Its first thread may end before the others, or after them. */
     private static boolean hasEnded(ProcessHandle process) {
-        String[] threads =
-                Path.of("/proc", Long.toString(process.pid()), "task").toFile().list();
-        return threads == null || threads.length <= 1;
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
+                    .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** Lets the node hand over its leadership, and kills it if that takes too long. */

@@ -25,6 +25,25 @@ class LocalNodeTest {
     }
 
     @Test
+    void aProcessThatRunsInItsFirstThreadAloneHasNotEnded() throws IOException {
+        LocalNode node = new LocalNode(1, folder);
+        String slowToEnd = "trap 'sleep 0.3; echo ended > \"$0\"; exit' TERM; echo; while :; do sleep 0.05; done";
+        Process process =
+                new ProcessBuilder("sh", "-c", slowToEnd, node.configDir().toString()).start();
+        try {
+            Files.writeString(folder.resolve("pid"), Long.toString(process.pid()));
+            assertThat(process.getInputStream().read()).isEqualTo('\n');
+
+            node.stop();
+
+            assertThat(node.configDir()).hasContent("ended");
+            assertThat(node.process()).isEmpty();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    @Test
     void aFolderThatCannotBeSetAsideIsReported() throws IOException {
         Path directory = Files.createDirectory(folder.resolve("node-4"));
         Files.createDirectory(folder.resolve("removed-node-4"));
