@@ -1,7 +1,6 @@
 package clickledger.issues;
 
 import static clickledger.contract.Api.click;
-import static clickledger.contract.Api.verdict;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,7 +18,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,19 +27,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Open bugs of the commands and routes that take files and batches. Each test has ids of its own. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SendingIssuesTest {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
     private static final String CREDITS = "credit_id,advertiser_id,amount_micros,kind,reason\n";
@@ -187,44 +180,6 @@ class SendingIssuesTest {
         assertThat(imported.err()).contains("long.ndjson:1: ");
     }
 
-    /** It comes last, since it moves the clock. */
-    @Test
-    @Order(Integer.MAX_VALUE)
-    @KnownIssue(failsWith = "the other token's void stands")
-    void aVoidThatAnotherTokenSentTooStandsAfterTheIdsOldVerdictsHaveExpired() throws IOException {
-        String other = "--token-file="
-                + file(
-                        "other.token",
-                        run("token", "create", "other", "--role=fraud")
-                                .succeeded()
-                                .out());
-        cluster.store("/v1/clicks", List.of(click("busy", 1, 1, NOON, 1)));
-        voidAndRetract(1, 50);
-        List.of(50, 100, 150).forEach(day -> voidAndRetract(day, 1));
-        Instant clicked = NOON.plus(Duration.ofDays(180));
-        cluster.setClock(clicked);
-        cluster.store("/v1/clicks", List.of(click("busy", 1, 1, clicked, 1)));
-        String file = file("suspects.csv", "click_id,event_time\nbusy," + clicked + "\n");
-        run("void", file).succeeded();
-        run("void", file, other).succeeded();
-        voidAndRetract(190, 1);
-        assertThat(isVoid("busy", clicked)).isTrue();
-
-        run("void", file, "--retract");
-
-        assertThat(isVoid("busy", clicked)).as("the other token's void stands").isTrue();
-    }
-
-    private static void voidAndRetract(int day, int times) {
-        cluster.setClock(NOON.plus(Duration.ofDays(day)));
-        cluster.store(
-                "/v1/verdicts",
-                IntStream.range(0, times)
-                        .mapToObj(turn -> day + "-" + turn)
-                        .flatMap(id -> Stream.of(verdict(id, "busy", "void"), verdict(id, "busy", "retract")))
-                        .toList());
-    }
-
     /** For a file of one row. The proxy chooses its status by the request's size in bytes and the node's status. */
     private static Command behindAProxy(IntBinaryOperator statusOf, String words, String file) throws IOException {
         HttpServer proxy = HttpServer.create(
@@ -255,13 +210,6 @@ class SendingIssuesTest {
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write((status == answer.status() ? answer.text() : "<html>").getBytes(UTF_8));
         }
-    }
-
-    private static boolean isVoid(String clickId, Instant time) {
-        return answered(() -> cluster.node(1).get("/v1/clicks?click_id=" + clickId + "&event_time=" + time))
-                .json()
-                .required("void")
-                .asBoolean();
     }
 
     private static Api.Answer answered(Callable<Api.Answer> request) {

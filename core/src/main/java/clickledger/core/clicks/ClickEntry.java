@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.verdicts.Rejudged;
+import clickledger.core.clicks.verdicts.Upkeep;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
@@ -17,7 +18,7 @@ import java.util.List;
  * four bytes, that, and then the packed attempts. Those lie outside the record so that no replica copies them. Any other
  * entry is a record of {@link Wire}'s.
  */
-record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
+record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset, Upkeep upkeep) {
     private static final Header WRITES = new Header("click.log.writes", 3);
 
     /** Its findings have {@link IdDecisions#links}. */
@@ -80,11 +81,11 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
         }
         int start = WRITES.sizeBytes() + Integer.BYTES;
         int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
-        Writes writes =
-                WritesCodec.decode(new ByteReader(bytes, start, end), header.version() >= LINKED_WRITES.version());
+        boolean isLinked = header.version() >= LINKED_WRITES.version();
+        Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end), isLinked);
         return header.version() >= WRITES.version()
-                ? new ClickEntry(writes, bytes, end)
-                : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0);
+                ? new ClickEntry(writes, bytes, end, isLinked ? Upkeep.OF_FORMAT_4 : Upkeep.OF_FORMAT_3)
+                : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0, Upkeep.OF_FORMAT_3);
     }
 
     AttemptRows attempts() {

@@ -137,7 +137,10 @@ final class ClickMachine implements ShardState {
         return lineages;
     }
 
-    Writes.Outcome apply(Writes writes, Supplier<AttemptRows> attempts) {
+    Writes.Outcome apply(ClickEntry entry) {
+        Writes writes = entry.writes();
+        Supplier<AttemptRows> attempts = entry::attempts;
+        verdicts.follow(entry.upkeep());
         if (changes.advanceTo(writes.stampMs())) {
             closeBatch();
             rollSegment();

@@ -76,7 +76,7 @@ final class ClickState {
             case ClickEntry rows -> {
                 outbox.markDelivered(rows.writes().delivered());
                 machine.sums().dropThrough(outbox.loggedAsDelivered());
-                Writes.Outcome outcome = machine.apply(rows.writes(), rows::attempts);
+                Writes.Outcome outcome = machine.apply(rows);
                 if (machine.checkpointIsDue()) {
                     checkpoint();
                 }

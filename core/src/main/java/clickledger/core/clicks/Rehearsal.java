@@ -109,7 +109,7 @@ public final class Rehearsal {
         ByteWriter rows = new ByteWriter(request.rows().length);
         rows.write(request.rows(), 0, request.rows().length);
         ClickEntry entry = (ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, rows, true));
-        var _ = machine.apply(entry.writes(), entry::attempts);
+        var _ = machine.apply(entry);
     }
 
     private Writes.VerdictGroup voidOf(Attempt click) {

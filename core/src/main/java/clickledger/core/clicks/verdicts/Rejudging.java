@@ -66,7 +66,7 @@ public final class Rejudging {
         verdicts.stream()
                 .map(row -> row.verdict().clickId())
                 .distinct()
-                .filter(id -> !stored(id).tellsAll())
+                .filter(id -> !tellsAll(id))
                 .forEach(suspects::add);
         Judgement quick = judge(verdicts);
         quick.differing().forEach(wrong -> suspects.add(wrong.history().clickId()));
@@ -149,7 +149,7 @@ public final class Rejudging {
         Set<String> outdated = new LinkedHashSet<>();
         List<StampRange> waiting = new ArrayList<>();
         for (Rejudged right : histories) {
-            if (stored(right.clickId()).hasVerdictSince(asOf)) {
+            if (stored(right.clickId()).hasVerdictSince(asOf, tellsAll(right.clickId()))) {
                 outdated.add(right.clickId());
             } else if (HistoryCodec.decode(right.history(), asOf.stampMs()).keys.values().stream()
                     .anyMatch(key -> key.isWaitingAt(asOf.stampMs()) || key.waitsForBackfillAt(asOf.stampMs()))) {
@@ -162,6 +162,10 @@ public final class Rejudging {
         }
         rows.sweep(waiting, false);
         return outdated;
+    }
+
+    private boolean tellsAll(String clickId) {
+        return Verdicts.tellsAll(clickId, stored(clickId), this::stored);
     }
 
     private VerdictHistory stored(String clickId) {

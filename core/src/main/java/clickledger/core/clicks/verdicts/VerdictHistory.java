@@ -219,7 +219,7 @@ public final class VerdictHistory {
         return new VerdictStory(List.copyOf(told), List.copyOf(standing.keySet()));
     }
 
-    VoidStates voidStates(long stampMs) {
+    VoidStates voidStates(long stampMs, boolean tellsAll) {
         List<VoidStates.Told> states = new ArrayList<>();
         for (ToldVerdict verdict : told) {
             VoidStates.State state = stateOf(verdict, stampMs);
@@ -234,7 +234,7 @@ public final class VerdictHistory {
                                 .filter(key -> key.mayStillTakeAClick(stampMs))
                                 .count()
                         + shedWaits(stampMs).size(),
-                tellsAll());
+                tellsAll);
     }
 
     /** As if the verdict were a void: a history doesn't hold actions. */
@@ -266,15 +266,15 @@ public final class VerdictHistory {
         return waits ? VoidStates.State.WAITING : VoidStates.State.EXPIRED;
     }
 
-    /** Whether no verdict is missing from {@link #told} for lack of room. */
-    boolean tellsAll() {
-        return told.size() < MAX_TOLD / 2;
+    /** Whether {@link #told} has no room for a repeat now. For the past, see {@link Verdicts#tellsAll}. */
+    boolean isFull() {
+        return told.size() >= MAX_TOLD / 2;
     }
 
     /** If not all are told, it goes by stamps, and then may say so of one just before. */
-    boolean hasVerdictSince(Moment since) {
+    boolean hasVerdictSince(Moment since, boolean tellsAll) {
         return told.stream().anyMatch(verdict -> verdict.stored().position() >= since.position())
-                || (!tellsAll()
+                || (!tellsAll
                         && (shedMs >= since.stampMs()
                                 || keys.values().stream()
                                         .anyMatch(key ->

@@ -153,6 +153,7 @@ public final class Verdicts {
 
     private final VerdictStore store;
     private final VoidChanges changes;
+    private Upkeep upkeep = Upkeep.OF_FORMAT_4;
 
     /** Least recently used first. */
     private final SequencedMap<String, Open> open = new LinkedHashMap<>(16, 0.75f, true);
@@ -160,6 +161,11 @@ public final class Verdicts {
     public Verdicts(VerdictStore store, VoidChanges changes) {
         this.store = store;
         this.changes = changes;
+    }
+
+    /** For the log entry that is about to be applied. */
+    public void follow(Upkeep ofEntry) {
+        upkeep = ofEntry;
     }
 
     /** Applies a verdict by the rules of its own version. Call {@link #commit} before the stamp moves. */
@@ -177,6 +183,8 @@ public final class Verdicts {
 
     /** Puts a history in place of the stored one. The ledger hears nothing, since each period's recount corrects it. */
     public void replace(Rejudged right, long stampMs) {
+        // A mend's entry is the same in every format.
+        follow(Upkeep.OF_FORMAT_3);
         Open id = open(right.clickId(), stampMs);
         id.history = HistoryCodec.decode(right.history(), stampMs);
         id.changed = true;
@@ -185,9 +193,22 @@ public final class Verdicts {
 
     /** Each is kept apart from its click id's history, which must follow from the archive alone. */
     public void noteMisses(List<String> names, long stampMs) {
-        VerdictHistory miss = new VerdictHistory();
-        miss.key(new UUID(0, 0)).lastRetractionMs = stampMs;
-        names.forEach(name -> put(name, miss, stampMs, NOT_WAITING, NOT_WAITING));
+        names.forEach(name -> note(name, stampMs));
+    }
+
+    /** A note is a history with one retraction, so it is read for as long as that holds its key. */
+    private void note(String name, long stampMs) {
+        VerdictHistory note = new VerdictHistory();
+        note.key(new UUID(0, 0)).lastRetractionMs = stampMs;
+        put(name, note, stampMs, NOT_WAITING, NOT_WAITING);
+    }
+
+    /**
+     * Whether the id's list has had room for every verdict that still holds a key. Its length can't tell, since it shrinks as
+     * old verdicts are forgotten.
+     */
+    static boolean tellsAll(String clickId, VerdictHistory history, Function<String, VerdictHistory> load) {
+        return !history.isFull() && load.apply(fullName(clickId)).keys.isEmpty();
     }
 
     /** Misses are not archived. So a store that is made from the archive must take any key to have had one up to this stamp. */
@@ -277,7 +298,8 @@ public final class Verdicts {
     }
 
     public VoidStates voidStates(String clickId, long stampMs) {
-        return load(clickId, stampMs).voidStates(stampMs);
+        VerdictHistory history = load(clickId, stampMs);
+        return history.voidStates(stampMs, tellsAll(clickId, history, name -> load(name, stampMs)));
     }
 
     /** Gives on any thread the position of the void with a verdict's key, or -1. */
@@ -342,6 +364,9 @@ public final class Verdicts {
         Map.Entry<String, Open> oldest = open.pollFirstEntry();
         Open id = oldest.getValue();
         if (id.changed) {
+            if (upkeep == Upkeep.OF_FORMAT_4 && id.history.isFull()) {
+                note(fullName(oldest.getKey()), stampMs);
+            }
             id.history.shedKeys(stampMs).forEach((keyId, key) -> {
                 VerdictHistory alone = new VerdictHistory();
                 alone.keys.put(keyId, key);
@@ -381,7 +406,11 @@ public final class Verdicts {
         return nameApart("missed " + VerdictKey.idOf(retraction.verdictId()) + retraction.clickId());
     }
 
-    /** A shed key or a miss is stored as the history of a name that no click id can have. */
+    private static String fullName(String clickId) {
+        return nameApart("full " + clickId);
+    }
+
+    /** A shed key or a note is stored as the history of a name that no click id can have. */
     private static String nameApart(String text) {
         return "\n" + Sha256.hex(List.of(text.getBytes(US_ASCII))).substring(0, 32);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param told of the id's first verdicts, but for repeats and rejected ones. That of a retraction means nothing
  * @param standing how many keep a click void, told or not
  * @param waiting how many may still take a click, told or not, and some retractions. See {@link #waitingVoids}
- * @param tellsRepeats whether the id has so few verdicts that repeats are still told
+ * @param tellsRepeats whether the id has had so few verdicts that no repeat of the last 62 days can be untold
  */
 public record VoidStates(List<Told> told, long standing, long waiting, boolean tellsRepeats) {
     /** Only the first two bear on a bill. */
