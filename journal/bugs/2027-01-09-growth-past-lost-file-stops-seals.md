@@ -1,0 +1,20 @@
+# A growth past a lost file stops all sealing (open)
+
+**Found by** the independent check of the core in 0.4.1, made by a model, from reading the fix of [K127](2027-01-09-k127-lost-file-blocks-growth.md). That fix brought it in.
+It takes one file of a sealed day that all replicas have lost, and a growth onto a new node. No click is lost, and `status` names the file.
+
+**The promise.** Every period is sealed with no operator, and a cluster grows while it serves. The manual admits that a recount waits for a lost file that it needs, but not that a growth makes it need one.
+
+**How it showed.** One node sealed six days, each with voids, and then lost the first day's file of verdicts. It sealed the next day all the same. A second node was added with `--shards 2`, and the growth ended.
+The day after was not sealed: "the recount of click-1 (node 2: its recount failed: verdicts-click-0-0000000000-… is missing)". Shards can't be taken away again.
+That happened in both runs, with one replica of each shard. With no file lost, the day was sealed. On 0.4.0 the growth waited, and the day was sealed too.
+
+**The cause.** Any verdict makes a recount look for its id among the verdicts of 63 days. The parent's node answers that from its index of each day, without the file.
+The child's node has no index, and can make one only from all the day's files. `Inheritance.doWithout` takes it that a parent which serves without a file doesn't need it.
+
+**A wrong guess.** A first script grew within the one node, and held. An index is named after its day's files, so a child shares that of a parent on its node.
+
+**A suggested fix,** not tried. Let a child do without a file only if no recount can reach it any more. That has the growth wait again for up to 190 days, so `growth_waits_for` should say why.
+To end that too, a recount must be able to fetch another node's index.
+
+**The test** is `known-issues/promises/growth_past_lost_file_stops_seals.py`. It has none in Java.
