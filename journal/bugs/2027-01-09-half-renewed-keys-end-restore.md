@@ -1,0 +1,16 @@
+# Keys that are renewed in two writes end a restore (open)
+
+**Found by** the independent check of the upgrade and the runbooks. It is the rest of K116. Nothing is lost.
+
+**Promise.** The file of `credentials` is read for each call, so keys can be renewed in it.
+
+**It takes** a program that writes the key's id and its secret one after the other, while a restore runs.
+
+**How it showed.** For one second the file held only the id. The restore exited with 1: "Profile property 'aws_secret_access_key' was not configured". A secret that didn't fit the id ended it too, with 403.
+An empty file was waited out. A node's backups and offloading recovered by themselves.
+
+**Cause.** The SDK's failure for a missing property is no `SdkException`, so `S3BlobStore.call` doesn't catch it. `isRefusal` takes a 403 as final, even if the file has just changed.
+
+**Suggested fix,** not tried. Keep the last whole keys while the file has none, and try a 403 again for some seconds if the bucket has answered before.
+
+**Test.** `known-issues/operator/half_renewed_keys_end_restore.py`, in the resources of the system tests.
