@@ -13,12 +13,21 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
-/** Finds the clicks that voids would name. Rows that wait share a request, and one that it leaves unread is read alone. */
+/** Finds the clicks that voids would name. Rows that wait share a request, and one that it leaves unread is asked for alone. */
 final class ClickNames {
     private static final int ROWS_A_REQUEST = 200;
+
+    /** How a node answers a lookup that needs an upgrade to be finished. */
+    private static final Set<Integer> BEFORE_THE_UPGRADE = Set.of(400, 404, 409);
+
+    /** Two clicks fit a row equally, so its void would be rejected. */
+    static final class Tie extends RuntimeException {
+        Tie() {
+            super("two clicks with this click_id fit it equally; give the exact event_time of one");
+        }
+    }
 
     private record Asked(Verdict row, CompletableFuture<Optional<NamedClick>> answer) {}
 
@@ -35,7 +44,7 @@ final class ClickNames {
         this.now = now;
     }
 
-    /** Empty if it names none that it can reach. */
+    /** Empty if it names none that it can reach. It fails with {@link Tie} if it names two. */
     CompletableFuture<Optional<NamedClick>> find(Verdict row) {
         Asked asked = new Asked(row, new CompletableFuture<>());
         waiting.add(asked);
@@ -60,41 +69,57 @@ final class ClickNames {
     }
 
     private void readTogether(List<Asked> batch) {
-        JsonNode found = client.postRepeatable(
-                "/v1/clicks/lookup",
-                Map.of(
-                        "clicks",
-                        batch.stream().map(asked -> nameOf(asked.row())).toList()));
-        Set<Integer> unread =
-                found.required("unread").valueStream().map(JsonNode::intValue).collect(Collectors.toSet());
-        Map<Integer, JsonNode> clicks = new HashMap<>();
-        found.required("clicks")
-                .forEach(click -> clicks.put(click.required("index").intValue(), click));
+        Map<Integer, Optional<NamedClick>> read =
+                lookUp(batch.stream().map(Asked::row).toList());
         for (int index = 0; index < batch.size(); index++) {
-            Asked asked = batch.get(index);
-            if (unread.contains(index)) {
-                readAlone(asked);
+            if (read.containsKey(index)) {
+                batch.get(index).answer().complete(read.get(index));
             } else {
-                asked.answer()
-                        .complete(Optional.ofNullable(clicks.get(index))
-                                .filter(click -> !NamedClick.isAnothers(
-                                        click, asked.row().advertiserId()))
-                                .map(NamedClick::ofLookup));
+                readAlone(batch.get(index));
             }
         }
     }
 
+    /** By the rows' places, without those that are left unread. */
+    private Map<Integer, Optional<NamedClick>> lookUp(List<Verdict> rows) {
+        JsonNode found = client.postRepeatable(
+                "/v1/clicks/lookup",
+                Map.of("clicks", rows.stream().map(ClickNames::nameOf).toList()));
+        Map<Integer, Optional<NamedClick>> read = new HashMap<>();
+        for (int index = 0; index < rows.size(); index++) {
+            read.put(index, Optional.empty());
+        }
+        found.required("clicks")
+                .forEach(
+                        click -> read.put(click.required("index").intValue(), Optional.of(NamedClick.ofLookup(click))));
+        found.required("unread").forEach(index -> read.remove(index.intValue()));
+        return read;
+    }
+
     private static Map<String, String> nameOf(Verdict row) {
-        return row.eventTime() == null
-                ? Map.of("click_id", row.clickId())
-                : Map.of(
-                        "click_id",
-                        row.clickId(),
-                        "event_time",
-                        Long.toString(row.eventTime().toEpochMilli()));
+        Map<String, String> name = new HashMap<>(Map.of("click_id", row.clickId()));
+        if (row.eventTime() != null) {
+            name.put("event_time", Long.toString(row.eventTime().toEpochMilli()));
+        }
+        if (row.advertiserId() != null) {
+            name.put("advertiser_id", row.advertiserId().toString());
+        }
+        return name;
     }
 
     private void readAlone(Asked asked) {
-        var _ = asked.answer().completeAsync(() -> NamedClick.inReach(client, asked.row(), now), threads.rowThreads());
+        var _ = asked.answer().completeAsync(() -> findAlone(asked.row()), threads.rowThreads());
+    }
+
+    private Optional<NamedClick> findAlone(Verdict row) {
+        try {
+            // Only a tie leaves a request's one name unread.
+            return lookUp(List.of(row)).values().stream().findAny().orElseThrow(Tie::new);
+        } catch (ApiException failure) {
+            if (!BEFORE_THE_UPGRADE.contains(failure.status())) {
+                throw failure;
+            }
+            return NamedClick.inReach(client, row, now);
+        }
     }
 }

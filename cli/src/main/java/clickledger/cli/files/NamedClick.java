@@ -122,7 +122,7 @@ record NamedClick(Instant eventTime, boolean isVoid, long costMicros, String bil
         return "not_found".equals(failure.code());
     }
 
-    static boolean isAnothers(JsonNode click, @Nullable Long advertiserId) {
+    private static boolean isAnothers(JsonNode click, @Nullable Long advertiserId) {
         return advertiserId != null
                 && !click.required("advertiser_id").asString().equals(advertiserId.toString());
     }

@@ -142,6 +142,12 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
                         "it repeats this file's void, and the id has too many attempts to tell whether a later click"
                                 + " with it is billed; give the row its event_time");
             }
+            if ("conflict".equals(failure.code())) {
+                return new Outcome(
+                        Outcome.Status.REJECTED,
+                        "conflict",
+                        "it repeats this file's void, but " + failure.getMessage());
+            }
             return new Outcome(
                     Outcome.Status.RETRY, "unknown", "can't tell which click it has voided: " + failure.getMessage());
         }

@@ -5,6 +5,7 @@ import clickledger.cli.billing.Wording;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
+import clickledger.core.replica.Refusal;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
@@ -100,7 +101,9 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
                     click.ifPresent(item.click()::set);
                     return click.isPresent() ? VOIDS : UNMATCHED;
                 })
-                .exceptionally(VoidListings::outcomeOf);
+                .exceptionally(failure -> Refusal.unwrap(failure) instanceof ClickNames.Tie tie
+                        ? new Outcome(Outcome.Status.REJECTED, "ambiguous", tie.getMessage())
+                        : VoidListings.outcomeOf(failure));
     }
 
     @Override

@@ -1,22 +1,18 @@
 package clickledger.core.explain;
 
 import clickledger.core.clicks.ids.IdHistory;
-import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
-import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.explain.LookUpClicks.Name;
 import clickledger.core.explain.LookUpClicks.Named;
-import clickledger.core.model.Attempt;
-import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,25 +30,22 @@ record ClickLookup(ReplicaContext context, ShardState shard, IdIndex ids) {
 
     /** Call it on the loop, after a read barrier. */
     CompletableFuture<LookUpClicks.Found> answer(List<Name> names) {
-        Map<Name, Optional<KnownClick>> clicks = new HashMap<>();
+        Map<String, KnownClick> latest = new HashMap<>();
         Iterator<Name> timeless =
                 names.stream().filter(name -> name.eventTimeMs() == null).iterator();
-        return findLatest(timeless, clicks, () -> {
+        return findLatest(timeless, latest, () -> {
             IdHistory history = ids.history();
             long nowMs = shard.stampMs();
             Function<String, VerdictStory> stories = shard.verdictStories();
-            return context.loop().query(() -> {
-                findByTime(names, history, nowMs, clicks);
-                return withVerdicts(names, clicks, stories, history, nowMs);
-            });
+            NamedClicks clicks = new NamedClicks(history, latest::get, nowMs, Candidate.oldestMs(nowMs));
+            return context.loop().query(() -> withVerdicts(names, clicks.of(names), stories, history));
         });
     }
 
     private <T> CompletableFuture<T> findLatest(
-            Iterator<Name> names, Map<Name, Optional<KnownClick>> into, Supplier<CompletableFuture<T>> then) {
+            Iterator<Name> names, Map<String, KnownClick> into, Supplier<CompletableFuture<T>> then) {
         for (int found = 0; found < FINDS_A_TURN && names.hasNext(); found++) {
-            Name name = names.next();
-            into.put(name, Optional.ofNullable(ids.find(name.clickId(), shard.stampMs())));
+            into.compute(names.next().clickId(), (clickId, _) -> ids.find(clickId, shard.stampMs()));
         }
         return names.hasNext()
                 ? CompletableFuture.completedFuture(names)
@@ -60,50 +53,18 @@ record ClickLookup(ReplicaContext context, ShardState shard, IdIndex ids) {
                 : then.get();
     }
 
-    private static void findByTime(
-            List<Name> names, IdHistory history, long nowMs, Map<Name, Optional<KnownClick>> into) {
-        Map<ClickKey, List<ClickKey>> meant = new LinkedHashMap<>();
-        for (Name name : names) {
-            if (name.eventTimeMs() != null) {
-                ClickKey key = new ClickKey(name.clickId(), name.eventTimeMs());
-                meant.put(key, List.of(key));
-            }
-        }
-        Map<ClickKey, StoredAttempt> clicks = new HashMap<>(history.clicks(List.copyOf(meant.keySet())));
-        Map<ClickKey, List<ClickKey>> nearest = Stories.nearestClicks(
-                meant.keySet().stream().filter(key -> !clicks.containsKey(key)).toList(), history, nowMs);
-        meant.putAll(nearest);
-        clicks.putAll(
-                history.clicks(nearest.values().stream().flatMap(List::stream).toList()));
-        meant.forEach((key, found) -> {
-            if (found.size() <= 1) {
-                into.put(
-                        new Name(key.clickId(), key.eventTimeMs()),
-                        found.stream().findAny().map(clicks::get).map(ClickLookup::known));
-            }
-        });
-    }
-
-    private static KnownClick known(StoredAttempt stored) {
-        Attempt click = stored.attempt();
-        return new KnownClick(
-                click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stored.stampMs());
-    }
-
     private LookUpClicks.Found withVerdicts(
             List<Name> names,
-            Map<Name, Optional<KnownClick>> clicks,
+            Map<Name, List<KnownClick>> clicks,
             Function<String, VerdictStory> stories,
-            IdHistory history,
-            long nowMs) {
+            IdHistory history) {
         record Told(Name name, Optional<KnownClick> click, VerdictStory story) {}
         List<Told> told = new ArrayList<>();
         List<Long> positions = new ArrayList<>();
         for (Name name : names) {
-            Optional<KnownClick> found = clicks.get(name);
-            if (found != null && positions.size() < VERDICTS_A_NAME * names.size()) {
-                Optional<KnownClick> click =
-                        found.filter(each -> nowMs - each.eventTimeMs() <= ClickRules.VERDICT_REACH_MS);
+            List<KnownClick> found = clicks.getOrDefault(name, List.of());
+            if (found.size() <= 1 && positions.size() < VERDICTS_A_NAME * names.size()) {
+                Optional<KnownClick> click = found.stream().findAny();
                 told.add(new Told(name, click, click.isEmpty() ? VerdictStory.NONE : stories.apply(name.clickId())));
                 positions.addAll(told.getLast().story().positions());
             }

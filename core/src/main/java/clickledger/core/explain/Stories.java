@@ -11,9 +11,6 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.clicks.verdicts.Lineage;
-import clickledger.core.clicks.verdicts.Lineages;
-import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.model.BillingCalendar;
@@ -21,8 +18,9 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,10 +67,12 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
     }
 
     private ClickStory tell(
-            ReadStory request, @Nullable KnownClick latest, VerdictStory verdicts, IdHistory history, long nowMs) {
+            ReadStory request, @Nullable KnownClick indexed, VerdictStory verdicts, IdHistory history, long nowMs) {
         String clickId = request.clickId();
         List<AnsweredVerdict> answered = withText(verdicts, history);
         Long askedMs = request.eventTimeMs();
+        NamedClicks named = new NamedClicks(history, _ -> indexed, nowMs, 0);
+        KnownClick latest = askedMs == null ? currentClick(clickId, named) : null;
         List<Long> timesMs = askedMs == null ? likelyTimes(latest, verdicts, answered) : List.of(askedMs);
         StoredAttempt click = firstClick(clickId, timesMs, history);
         if (click == null && hasExpired(askedMs, verdicts, nowMs)) {
@@ -80,7 +80,7 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
             throw tooOld();
         }
         if (click == null && askedMs != null) {
-            click = nearestClick(clickId, askedMs, history, nowMs);
+            click = nearestClick(clickId, askedMs, named);
         }
         if (askedMs == null && latest == null) {
             click = latestFrom(click != null ? click : retriedTooLate(clickId, history, nowMs), history, nowMs);
@@ -170,47 +170,32 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
                 .orElse(null);
     }
 
+    /** The one that a void with no time would name, or else one that is only too old for that. */
+    private static @Nullable KnownClick currentClick(String clickId, NamedClicks named) {
+        List<KnownClick> clicks = named.of(new LookUpClicks.Name(clickId, null, null));
+        List<KnownClick> inReach = clicks.stream()
+                .filter(click -> Candidate.mayName(named.nowMs(), null, Charge.of(click)))
+                .toList();
+        if (inReach.size() > 1) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "after a backfill, several clicks with this click_id have an attempt of the last 24 h 5 min;"
+                            + " give the event_time of one, such as "
+                            + Instant.ofEpochMilli(inReach.getFirst().eventTimeMs()) + " or "
+                            + Instant.ofEpochMilli(inReach.getLast().eventTimeMs()));
+        }
+        return clicks.stream()
+                .max(Comparator.comparingLong(KnownClick::eventTimeMs))
+                .orElse(null);
+    }
+
     /** The one that a void with this time would name, whatever its age. */
-    private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, IdHistory history, long nowMs) {
-        ClickKey key = new ClickKey(clickId, timeMs);
-        List<ClickKey> nearest = nearestClicks(List.of(key), history, nowMs).getOrDefault(key, List.of());
+    private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, NamedClicks named) {
+        List<KnownClick> nearest = named.of(new LookUpClicks.Name(clickId, timeMs, null));
         if (nearest.size() > 1) {
             throw new Refusal(Refusal.Code.CONFLICT, "two clicks with this click_id are equally near that event_time");
         }
-        return firstClick(clickId, nearest.stream().map(ClickKey::eventTimeMs).toList(), history);
-    }
-
-    /** For each id and time, the clicks that are nearest to it: one, unless there is none or a tie. */
-    static Map<ClickKey, List<ClickKey>> nearestClicks(List<ClickKey> keys, IdHistory history, long nowMs) {
-        List<NearClicks.Target> targets = keys.stream()
-                .map(key -> new NearClicks.Target(key.clickId(), key.eventTimeMs(), null, 0, nowMs))
-                .toList();
-        Map<String, Lineage> lineages = Lineages.read(
-                history,
-                keys.stream()
-                        .map(key -> new Lineage.Question(key.clickId(), key.eventTimeMs()))
-                        .toList(),
-                nowMs);
-        Map<NearClicks.Target, List<Candidate>> ordinary = NearClicks.find(
-                history,
-                targets.stream()
-                        .filter(target -> !lineages.containsKey(target.clickId()))
-                        .toList(),
-                nowMs);
-        Map<ClickKey, List<ClickKey>> nearest = new LinkedHashMap<>();
-        for (NearClicks.Target target : targets) {
-            Lineage lineage = lineages.get(target.clickId());
-            List<Charge> clicks = Candidate.nearest(
-                    lineage != null
-                            ? lineage.candidates(target.eventTimeMs(), nowMs)
-                            : ordinary.getOrDefault(target, List.of()));
-            nearest.put(
-                    new ClickKey(target.clickId(), target.eventTimeMs()),
-                    clicks.stream()
-                            .map(click -> new ClickKey(target.clickId(), click.eventTimeMs()))
-                            .toList());
-        }
-        return nearest;
+        return firstClick(clickId, nearest.stream().map(KnownClick::eventTimeMs).toList(), named.history());
     }
 
     static int billingPeriod(BillingCalendar calendar, long eventTimeMs, long stampMs) {

@@ -67,6 +67,9 @@ public enum FormatGate {
     VERDICT_LOOKUP(3),
     /** One request finds the clicks that many voids would name. */
     CLICK_LOOKUP(3),
+
+    /** Such a request may give each void's advertiser. */
+    LOOKUP_BY_ADVERTISER(4),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
     RULE_SALT(3),
     /** A rule's retraction may give reasons. */

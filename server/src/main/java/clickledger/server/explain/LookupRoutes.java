@@ -82,12 +82,15 @@ public record LookupRoutes(NodeServices node) {
     record ClickLookup(@Nullable List<@Nullable ClickName> clicks) {}
 
     /** As a void gives it. */
-    record ClickName(@Nullable String clickId, @Nullable String eventTime) {}
+    record ClickName(
+            @Nullable String clickId,
+            @Nullable String eventTime,
+            @Nullable String advertiserId) {}
 
     /**
      * A name that is in neither list names no click that a void can reach.
      *
-     * @param unread the positions of the names to read one by one: the answer was full, their shard was away, or two clicks are equally near
+     * @param unread the positions of the names to read one by one: the answer was full, their shard was away, or two clicks fit equally
      */
     record FoundClicks(List<FoundClick> clicks, List<Integer> unread) {}
 
@@ -151,6 +154,9 @@ public record LookupRoutes(NodeServices node) {
                 .map(LookupRoutes::checked)
                 .toList();
         requireUpgrade(FormatGate.CLICK_LOOKUP, "GET /v1/clicks");
+        if (names.stream().anyMatch(name -> name.advertiserId() != null)) {
+            requireUpgrade(FormatGate.LOOKUP_BY_ADVERTISER, "no advertiser_id");
+        }
         return askOwners(call, names.stream().distinct().toList(), LookUpClicks.Name::clickId, LookUpClicks::new)
                 .thenApply(answers -> inOrder(names, answers));
     }
@@ -174,7 +180,8 @@ public record LookupRoutes(NodeServices node) {
         ClickName name = Values.required("click_id", given);
         return new LookUpClicks.Name(
                 StoryRoutes.wellFormed(name.clickId()),
-                name.eventTime() == null ? null : Values.timeMs("event_time", name.eventTime()));
+                name.eventTime() == null ? null : Values.timeMs("event_time", name.eventTime()),
+                name.advertiserId() == null ? null : Values.id("advertiser_id", name.advertiserId()));
     }
 
     private static <L extends List<?>> L some(String field, @Nullable L given) {

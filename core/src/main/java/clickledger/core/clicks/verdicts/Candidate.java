@@ -48,7 +48,16 @@ public record Candidate(Charge click, long distanceMs) {
     }
 
     public static boolean mayName(long voidMs, @Nullable Long advertiserId, Charge click) {
-        return voidMs - click.eventTimeMs() <= ClickRules.VERDICT_REACH_MS
-                && (advertiserId == null || advertiserId == click.advertiserId());
+        return isAmong(oldestMs(voidMs), advertiserId, click);
+    }
+
+    /** The earliest event time that a void with this stamp reaches. */
+    public static long oldestMs(long voidMs) {
+        return voidMs - ClickRules.VERDICT_REACH_MS;
+    }
+
+    /** Whether it is one of the clicks from that event time on, and the advertiser's if one is given. */
+    public static boolean isAmong(long oldestMs, @Nullable Long advertiserId, Charge click) {
+        return click.eventTimeMs() >= oldestMs && (advertiserId == null || advertiserId == click.advertiserId());
     }
 }
