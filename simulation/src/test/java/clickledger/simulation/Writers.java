@@ -7,7 +7,6 @@ import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
-import clickledger.core.fraud.BackfillNotice;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -26,9 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Clients that send each request until it is answered, and note what they were told. Every delivery carries its own
@@ -88,7 +85,7 @@ final class Writers {
             sent.add(delivery.getLast());
         }
         long knownStampMs = lastStampsMs.getOrDefault(shard, 0L);
-        store(shard, delivery, request.apply(delivery)).whenComplete((stored, failure) -> {
+        world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
             world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
             if (failure == null) {
                 List<T> early = new ArrayList<>();
@@ -122,15 +119,6 @@ final class Writers {
             int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
             world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
         });
-    }
-
-    private CompletableFuture<Stored> store(ShardId shard, List<?> items, Request<Stored> request) {
-        List<Attempt> backfilled = items.stream()
-                .filter(item -> item instanceof Attempt attempt && attempt.backfill() != null)
-                .map(Attempt.class::cast)
-                .toList();
-        Supplier<CompletableFuture<Stored>> store = () -> world.outside().callLeader(shard, request, TIMEOUT_MS);
-        return backfilled.isEmpty() ? store.get() : new BackfillNotice(world.outside(), backfilled).before(store);
     }
 
     private static boolean followsAny(List<?> earlier, Object item) {

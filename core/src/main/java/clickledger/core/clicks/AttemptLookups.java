@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a request's ids in the rolled segments as it arrives, for one term as leader. A request that needs files
@@ -72,10 +73,10 @@ final class AttemptLookups {
         term = new TermScope(loop);
     }
 
-    void add(StoreAttempts attempts, CompletableFuture<Stored> answer) {
+    void add(StoreAttempts attempts, @Nullable BackfillNotice notice, CompletableFuture<Stored> answer) {
         try {
             AttemptRows rows = new AttemptRows(attempts.rows());
-            add(new Pending.Attempts(attempts, ids.probe(rows), List.of(), rows.plainBytes(), answer));
+            add(new Pending.Attempts(attempts, notice, ids.probe(rows), List.of(), rows.plainBytes(), answer));
         } catch (RuntimeException failure) {
             // A spilled fingerprint table reads files. If one is damaged, a restart repairs it.
             LookupFailures.refuse(context, failure, answer);

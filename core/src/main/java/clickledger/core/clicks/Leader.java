@@ -119,15 +119,23 @@ final class Leader {
     }
 
     CompletableFuture<Stored> store(StoreAttempts request) {
+        if (!isLeading() || !new AttemptRows(request.rows()).hasBackfilled()) {
+            return store(request, null);
+        }
         // A gateway may hear first that the upgrade is finished, and the older entry has no place for a backfill's
         // name.
-        if (isLeading() && !context.allows(FormatGate.BACKFILL) && new AttemptRows(request.rows()).hasBackfilled()) {
+        if (!context.allows(FormatGate.BACKFILL)) {
             return CompletableFuture.failedFuture(new Refusal(
                     Refusal.Code.UNAVAILABLE, context.shard() + " has yet to hear that the upgrade is finished"));
         }
+        return BackfillNotice.give(context.shards(), new AttemptRows(request.rows()))
+                .thenCompose(notice -> store(request, notice));
+    }
+
+    private CompletableFuture<Stored> store(StoreAttempts request, @Nullable BackfillNotice notice) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         if (admits(attemptBacklog, request.count(), () -> ownIds.include(new AttemptRows(request.rows())), answer)) {
-            requireNonNull(attemptLookups).add(request, answer);
+            requireNonNull(attemptLookups).add(request, notice, answer);
         }
         return answer;
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A request that the leader has admitted and not yet answered. */
 sealed interface Pending {
@@ -41,8 +42,10 @@ sealed interface Pending {
         String author();
     }
 
+    /** It has a {@code notice} if any row is backfilled. */
     record Attempts(
             StoreAttempts request,
+            @Nullable BackfillNotice notice,
             IdIndex.Probe probe,
             List<LineageRead> lineages,
             int bytes,
@@ -50,7 +53,7 @@ sealed interface Pending {
             implements Write {
         @Override
         public Write with(List<LineageRead> lineages) {
-            return new Attempts(request, probe, lineages, bytes, answer);
+            return new Attempts(request, notice, probe, lineages, bytes, answer);
         }
 
         @Override

@@ -233,12 +233,17 @@ final class Proposer {
 
     /** Takes out the requests that need a search first. Null if nothing is left to log. */
     private byte @Nullable [] join(List<Pending> taken, long clockMs) {
+        long stampMs = clockMs;
+        for (Pending pending : taken) {
+            stampMs = pending instanceof Pending.Advance advance ? Math.max(stampMs, advance.nowMs()) : stampMs;
+        }
+        refuseUnexpectedBackfills(taken, Math.max(stampMs, machine.stampMs()));
+
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         List<IdIndex.Probe> probes = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
         List<LineageRead> lineages = new ArrayList<>();
-        long stampMs = clockMs;
         boolean tick = tickDue;
         EntryDigest digest = EntryDigest.NONE;
         int attemptRows = 0;
@@ -260,10 +265,7 @@ final class Proposer {
                     filed.putAll(some.filed());
                     lineages.addAll(some.lineages());
                 }
-                case Pending.Advance advance -> {
-                    stampMs = Math.max(stampMs, advance.nowMs());
-                    tick = true;
-                }
+                case Pending.Advance _ -> tick = true;
             }
         }
         KnownLineages.AtHand forAttempts = machine.lineages().atHand(lineages);
@@ -289,6 +291,21 @@ final class Proposer {
                 new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()),
                 attempts,
                 asColumns);
+    }
+
+    private void refuseUnexpectedBackfills(List<Pending> taken, long stampMs) {
+        for (Iterator<Pending> each = taken.iterator(); each.hasNext(); ) {
+            if (each.next() instanceof Pending.Attempts some
+                    && some.notice() != null
+                    && !some.notice().covers(stampMs)) {
+                each.remove();
+                some.answer()
+                        .completeExceptionally(
+                                new Refusal(
+                                        Refusal.Code.UNAVAILABLE,
+                                        "the cluster time leapt while the fraud rules were told of the backfill; send it again"));
+            }
+        }
     }
 
     private boolean goesToSearch(Pending.Write write, KnownLineages.AtHand lineages) {

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +46,13 @@ record NamedClicks(IdHistory history, Function<String, @Nullable KnownClick> lat
     }
 
     private Map<Name, List<KnownClick>> nearest(List<Name> names) {
-        Map<String, Lineage> lineages =
-                Lineages.read(history, names.stream().map(name -> new Lineage.Question(name.clickId(), name.eventTimeMs())).distinct().toList(), nowMs);
+        Map<String, Lineage> lineages = Lineages.read(
+                history,
+                names.stream()
+                        .map(name -> new Lineage.Question(name.clickId(), name.eventTimeMs()))
+                        .distinct()
+                        .toList(),
+                nowMs);
         Map<Name, List<KnownClick>> named = new HashMap<>();
         Map<Name, List<Long>> timesMs = new LinkedHashMap<>();
         Map<Name, NearClicks.Target> targets = new LinkedHashMap<>();

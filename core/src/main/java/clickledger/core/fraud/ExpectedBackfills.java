@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleTable.Backfilling;
@@ -11,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The backfills that have been announced, for whose old clicks the rules must go on watching. */
 final class ExpectedBackfills {
-    /** Far longer than a request takes from its announcement to its click shards' logs. */
-    private static final long BACKFILL_LEASE_MS = 600_000;
-
     /** Covers all backfills that may be under way. */
     private @Nullable Backfilling backfilling;
 
@@ -67,9 +65,8 @@ final class ExpectedBackfills {
     }
 
     static Backfilling announcement(ClickFilter clicks, long nowMs) {
-        return new Backfilling(
-                clicks.within(nowMs - ClickRules.MAX_BACKFILL_AGE_MS - BACKFILL_LEASE_MS, nowMs + BACKFILL_LEASE_MS),
-                nowMs + BACKFILL_LEASE_MS);
+        long untilMs = nowMs + BackfillNotice.LEASE_MS;
+        return new Backfilling(clicks.within(BackfillNotice.earliestEventMs(untilMs), untilMs), untilMs);
     }
 
     /** Whether it would be done but for a backfill. It takes no new rule's place. */

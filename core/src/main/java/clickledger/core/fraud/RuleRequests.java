@@ -1,6 +1,5 @@
 package clickledger.core.fraud;
 
-import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
@@ -65,12 +64,4 @@ public final class RuleRequests {
 
     /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */
     public record PeriodShare(int period, long clicks, BigInteger costMicros, long alreadyVoid) {}
-
-    /** Comes before backfilled clicks are stored, so that the rules which are done judge them too. */
-    @Format(value = "rules.expect-backfill", since = 3)
-    public record ExpectBackfill(ClickFilter clicks) implements Request<Expected> {}
-
-    /** It covers the clicks that are stamped up to this time. */
-    @Format(value = "rules.expected", since = 3)
-    public record Expected(long untilMs) {}
 }

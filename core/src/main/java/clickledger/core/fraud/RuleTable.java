@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
@@ -161,7 +162,7 @@ public final class RuleTable implements Concern {
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
-            case RuleRequests.ExpectBackfill(ClickFilter clicks) ->
+            case BackfillNotice.Expect(ClickFilter clicks) ->
                 control.read(() -> ExpectedBackfills.announcement(clicks, clock.nowMsOrRefuse()))
                         .thenCompose(control::propose);
             case ReviewRules(int period) -> control.propose(new Mended(period));
@@ -282,13 +283,13 @@ public final class RuleTable implements Concern {
         return replace(stored.rule().with(outcome), entry.work());
     }
 
-    private RuleRequests.Expected expect(Backfilling next) {
+    private BackfillNotice.Expected expect(Backfilling next) {
         backfills.add(next, rules);
         rules.stream()
                 .filter(stored -> stored.isWokenBy(next))
                 .toList()
                 .forEach(stored -> replace(stored.expecting(next)));
-        return new RuleRequests.Expected(next.untilMs());
+        return new BackfillNotice.Expected(next.untilMs());
     }
 
     private Rule replace(Rule rule, Work work) {

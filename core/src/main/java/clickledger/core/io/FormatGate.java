@@ -47,6 +47,9 @@ public enum FormatGate {
     /** Backfilled attempts, their preview, and rules on a backfill's name. */
     BACKFILL(3),
 
+    /** Every click shard tells the rules of a backfill. Until then the gateway does so too. */
+    NOTICE_BY_SHARD(4),
+
     /** A leader logs the clicks of the duplicates that voids wait for. Until then each replica searches for them. */
     LOGGED_LINKS(4),
 

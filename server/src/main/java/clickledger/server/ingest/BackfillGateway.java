@@ -1,19 +1,21 @@
 package clickledger.server.ingest;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.PreviewBackfill;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.NearTimes;
-import clickledger.core.fraud.BackfillNotice;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.OfKeys;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Bytes;
 import clickledger.server.http.Call;
@@ -38,6 +40,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** The routes that take old clicks with their true times. They work on a thread of their own, so that no ordinary click waits for them. */
 public final class BackfillGateway {
@@ -169,19 +172,33 @@ public final class BackfillGateway {
             ClickPart part = routed.part();
             List<Attempt> rows = Objects.requireNonNull(attempts.get(part));
             part.await(CompletableFuture.completedFuture(ShardId.click(routed.shard()))
-                    .thenCompose(shard -> ask(shard, part.message(), rows, timeoutMs))
+                    .thenCompose(shard -> ask(shard, part.message(), timeoutMs))
                     .thenApplyAsync(
                             stored -> results(
                                     part, rows, preview ? PreviewBackfill.after(previewed, rows, stored) : stored),
                             thread));
         }
 
-        private CompletableFuture<Stored> ask(
-                ShardId shard, StoreAttempts message, List<Attempt> rows, long timeoutMs) {
-            Shards shards = node.shards();
-            return preview
-                    ? shards.callLeader(shard, OfKeys.in(map, shard, new PreviewBackfill(message.rows())), timeoutMs)
-                    : new BackfillNotice(shards, rows).before(() -> shards.callLeader(shard, message, timeoutMs));
+        private CompletableFuture<Stored> ask(ShardId shard, StoreAttempts message, long timeoutMs) {
+            Request<Stored> request = preview ? OfKeys.in(map, shard, new PreviewBackfill(message.rows())) : message;
+            Supplier<CompletableFuture<Stored>> ask = () -> node.shards().callLeader(shard, request, timeoutMs);
+            return preview || node.allows(FormatGate.NOTICE_BY_SHARD) ? ask.get() : withNotice(message, ask);
+        }
+
+        /** A leader of release 0.4.0 gives none, and stores the rows even if the time has leapt past this one. */
+        private CompletableFuture<Stored> withNotice(StoreAttempts message, Supplier<CompletableFuture<Stored>> store) {
+            Supplier<CompletableFuture<BackfillNotice>> give =
+                    () -> BackfillNotice.give(node.shards(), new AttemptRows(message.rows()));
+            return give.get()
+                    .thenCompose(notice -> store.get()
+                            .thenCompose(stored -> notice.covers(stored.stampMs())
+                                    ? CompletableFuture.completedFuture(stored)
+                                    : give.get().thenApply(_ -> stored).exceptionally(failure -> {
+                                        throw new Refusal(
+                                                Refusal.Code.UNKNOWN,
+                                                String.valueOf(
+                                                        Refusal.of(failure).getMessage()));
+                                    })));
         }
 
         private List<WriteAnswer.ItemResult> results(ClickPart part, List<Attempt> rows, Stored stored) {

@@ -70,6 +70,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
     public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
     public volatile boolean upgraded = true;
+    public volatile int formatVersion = Integer.MAX_VALUE;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
 
     private final Set<String> knownIds = ConcurrentHashMap.newKeySet();
@@ -103,7 +104,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     tls == null ? null : () -> tls,
                     limits,
                     new NodeServices(
-                            spec, true, this, this, () -> nodes, Set::of, _ -> upgraded, new PrometheusRegistry()),
+                            spec, true, this, this, () -> nodes, Set::of, gate -> upgraded && gate.isOpenAt(formatVersion), new PrometheusRegistry()),
                     tokenConfig(configDir, ADMIN, false),
                     tokens -> tokens,
                     moreRoutes);

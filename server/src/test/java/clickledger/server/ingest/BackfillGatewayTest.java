@@ -2,9 +2,9 @@ package clickledger.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
-import clickledger.core.fraud.RuleRequests;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** No backfilled click is stored during an upgrade, or confirmed before the rules have heard of it. */
+/** No backfilled click is stored during an upgrade from 0.3.0. During one from 0.4.0, whose shards tell no rules, the gateway does. */
 class BackfillGatewayTest {
     private static final String CLICK = """
             {"click_id": "a", "advertiser_id": 17, "ad_id": 1, "event_time": "2027-01-05T12:00:00Z", "cost_micros": 5}""";
@@ -40,7 +40,8 @@ class BackfillGatewayTest {
 
     @Test
     void nothingIsStoredWhileTheRulesCannotBeTold() {
-        cluster.on(RuleRequests.ExpectBackfill.class, (_, _) -> {
+        cluster.formatVersion = 3;
+        cluster.on(BackfillNotice.Expect.class, (_, _) -> {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no");
         });
         assertThat(send().status()).isEqualTo(503);
@@ -50,10 +51,11 @@ class BackfillGatewayTest {
     @ParameterizedTest
     @CsvSource({"1000, 1", "1001, 2"})
     void theyAreToldAgainIfTheClicksCameLaterThanExpected(long stampMs, int times) {
-        cluster.on(RuleRequests.ExpectBackfill.class, (_, _) -> new RuleRequests.Expected(1000));
+        cluster.formatVersion = 3;
+        cluster.on(BackfillNotice.Expect.class, (_, _) -> new BackfillNotice.Expected(1000));
         cluster.on(StoreAttempts.class, (_, _) -> new Stored(stampMs, new byte[] {ItemStatus.ACCEPTED.code()}));
         assertThat(send().json().get("accepted").intValue()).isOne();
-        assertThat(cluster.asked(RuleRequests.ExpectBackfill.class)).hasSize(times);
+        assertThat(cluster.asked(BackfillNotice.Expect.class)).hasSize(times);
     }
 
     private TestClient.Answer send() {

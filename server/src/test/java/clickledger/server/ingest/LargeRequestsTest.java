@@ -46,8 +46,7 @@ class LargeRequestsTest {
     private final AtomicBoolean isFirst = new AtomicBoolean(true);
 
     @BeforeEach
-    void theRulesListen() {
-        cluster.on(RuleRequests.ExpectBackfill.class, (_, _) -> new RuleRequests.Expected(Long.MAX_VALUE));
+    void thereAreNoRules() {
         cluster.on(RuleRequests.ListRules.class, (_, _) -> new RuleRequests.Rules(List.of()));
     }
 

@@ -8,6 +8,7 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.Stored;
@@ -58,6 +59,7 @@ class BackfillWorkTest {
 
     @Test
     void norWhereTheRollAtACutComesBeforeTheEntry() {
+        shard.rules = _ -> CompletableFuture.completedFuture(new BackfillNotice.Expected(START_MS + 2 * DAY_MS));
         shard.store(click("c"));
         shard.advanceTo(START_MS + 3 * DAY_MS);
         shard.settle();

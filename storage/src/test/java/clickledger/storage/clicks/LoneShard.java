@@ -2,6 +2,7 @@ package clickledger.storage.clicks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
@@ -65,6 +66,10 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     /** Answers what it asks of any leader but a ledger shard's. */
     Function<Request<?>, CompletableFuture<?>> leaders = _ -> noPeer();
+
+    /** Stands for the control shard, whose time is this shard's. */
+    Function<BackfillNotice.Expect, CompletableFuture<BackfillNotice.Expected>> rules = _ -> send(new ReadClickStatus())
+            .thenApply(status -> new BackfillNotice.Expected(status.stampMs() + BackfillNotice.LEASE_MS));
 
     Checkpoint checkpoint;
 
@@ -252,6 +257,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        if (request instanceof BackfillNotice.Expect expect) {
+            return (CompletableFuture<R>) rules.apply(expect);
+        }
         if (!(request instanceof DeliverBatches batches)) {
             return (CompletableFuture<R>) leaders.apply(request);
         }

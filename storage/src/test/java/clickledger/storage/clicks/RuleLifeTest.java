@@ -5,6 +5,8 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.clicks.BackfillNotice;
+import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.control.ControlSnapshot;
@@ -17,6 +19,7 @@ import clickledger.core.mending.AfterCheck;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
@@ -44,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RuleLifeTest {
     private static final long MINUTE_MS = 60_000;
     private static final long END_MS = START_MS + 10 * DAY_MS;
+    private static final Attempt BACKFILLED = new Attempt("old", 1, 1, START_MS, 5, null, "outage");
 
     private final LoneShard shard = LoneShard.onManualClock();
 
@@ -101,8 +105,7 @@ class RuleLifeTest {
         assertThat(list(4, 3)).allMatch(rule -> rule.outcome().state() == State.DONE);
         assertThat(shard.netClicks()).isEqualTo(2);
 
-        control.ask(
-                new RuleRequests.ExpectBackfill(new ClickFilter(null, null, null, START_MS, START_MS + 1, "outage")));
+        shard.rules = expect -> CompletableFuture.completedFuture(control.ask(expect));
         for (int advertiser = 1; advertiser <= 4; advertiser++) {
             shard.store(new Attempt("late-" + advertiser, advertiser, 1, START_MS, 5, null, "outage"));
         }
@@ -113,6 +116,49 @@ class RuleLifeTest {
                 .allMatch(rule ->
                         rule.outcome().state() == State.DONE && rule.outcome().voidedClicks() == 2);
         assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
+    void theyJudgeBackfilledRowsThatWereSetAsideToo() {
+        create(of(1));
+        moveTo(END_MS + 2 * DAY_MS);
+        shard.rules = expect -> CompletableFuture.completedFuture(control.ask(expect));
+
+        shard.call(RescuedAttempts.of(List.of(BACKFILLED), new long[] {END_MS}, true));
+        moveTo(END_MS + 3 * DAY_MS);
+
+        assertThat(outcome(1).voidedClicks()).isOne();
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void aBackfillWhoseNoticeHasEndedIsRefusedAndItsRepeatIsJudged() {
+        create(of(1));
+        moveTo(START_MS + 3 * DAY_MS);
+        CompletableFuture<Void> network = new CompletableFuture<>();
+        shard.rules = expect -> {
+            BackfillNotice.Expected expected = control.ask(expect);
+            return network.thenApply(_ -> expected);
+        };
+
+        var late = shard.send(LoneShard.request(List.of(BACKFILLED)));
+        shard.settle();
+        moveTo(START_MS + 3 * DAY_MS + BackfillNotice.LEASE_MS + 1);
+        network.complete(null);
+
+        assertThatThrownBy(() -> shard.await(late)).hasMessageContaining("send it again");
+        assertThat(shard.store(BACKFILLED)).containsExactly(ItemStatus.ACCEPTED);
+        moveTo(START_MS + 4 * DAY_MS);
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void soIsOneThatOnlyTheShardsLagMakesYoungEnough() {
+        moveTo(START_MS + 14 * DAY_MS);
+        shard.rules = _ -> CompletableFuture.completedFuture(new BackfillNotice.Expected(START_MS + 15 * DAY_MS));
+
+        assertThatThrownBy(() -> shard.store(BACKFILLED)).hasMessageContaining("send it again");
+        assertThat(shard.netClicks()).isZero();
     }
 
     @Test
