@@ -104,7 +104,14 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     tls == null ? null : () -> tls,
                     limits,
                     new NodeServices(
-                            spec, true, this, this, () -> nodes, Set::of, gate -> upgraded && gate.isOpenAt(formatVersion), new PrometheusRegistry()),
+                            spec,
+                            true,
+                            this,
+                            this,
+                            () -> nodes,
+                            Set::of,
+                            gate -> upgraded && gate.isOpenAt(formatVersion),
+                            new PrometheusRegistry()),
                     tokenConfig(configDir, ADMIN, false),
                     tokens -> tokens,
                     moreRoutes);

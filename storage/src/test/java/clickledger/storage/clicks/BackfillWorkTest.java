@@ -59,12 +59,12 @@ class BackfillWorkTest {
 
     @Test
     void norWhereTheRollAtACutComesBeforeTheEntry() {
-        shard.rules = _ -> CompletableFuture.completedFuture(new BackfillNotice.Expected(START_MS + 2 * DAY_MS));
         shard.store(click("c"));
         shard.advanceTo(START_MS + 3 * DAY_MS);
         shard.settle();
         shard.restart();
         shard.store(row("in the open segment"));
+        shard.rules = _ -> CompletableFuture.completedFuture(new BackfillNotice.Expected(START_MS + 4 * DAY_MS));
         CompletableFuture<Object> inFlight = new CompletableFuture<>();
         shard.proposalResult = inFlight;
         shard.settle();
