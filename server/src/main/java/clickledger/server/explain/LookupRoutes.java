@@ -155,7 +155,7 @@ public record LookupRoutes(NodeServices node) {
                 .toList();
         requireUpgrade(FormatGate.CLICK_LOOKUP, "GET /v1/clicks");
         if (names.stream().anyMatch(name -> name.advertiserId() != null)) {
-            requireUpgrade(FormatGate.LOOKUP_BY_ADVERTISER, "no advertiser_id");
+            requireUpgrade(FormatGate.LOOKUP_BY_ADVERTISER, "GET /v1/clicks, or give no advertiser_id");
         }
         return askOwners(call, names.stream().distinct().toList(), LookUpClicks.Name::clickId, LookUpClicks::new)
                 .thenApply(answers -> inOrder(names, answers));
