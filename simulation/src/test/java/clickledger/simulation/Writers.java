@@ -93,6 +93,9 @@ final class Writers {
                     if (followsAny(early, items.get(i))) {
                         checkHeldBack(delivery.get(i), stored.status(i));
                         early.add(items.get(i));
+                    } else if (stored.isUnread(i)) {
+                        checkUnread(delivery.get(i));
+                        early.add(items.get(i));
                     } else if (stored.status(i) == ItemStatus.EARLY) {
                         // An earlier try, whose answer was lost, may have stored it.
                         checkEarly(delivery.get(i), Math.min(knownStampMs, stored.stampMs()));
@@ -135,6 +138,18 @@ final class Writers {
                         status == ItemStatus.EARLY,
                         Invariant.COUNTED_EXACTLY_ONCE,
                         () -> item + " overtook an earlier copy that was put off");
+    }
+
+    /** Only a void makes an attempt wait for a search. A rule's voids don't, since they have their clicks. */
+    private void checkUnread(Object item) {
+        world.scheduler()
+                .check(
+                        item instanceof Attempt attempt
+                                && sent.stream()
+                                        .anyMatch(other -> other instanceof Verdict verdict
+                                                && verdict.clickId().equals(attempt.clickId())),
+                        Invariant.COUNTED_EXACTLY_ONCE,
+                        () -> item + " was put off for a search, though no void waits for its id");
     }
 
     /** No archived row shows whether this answer was right, so it is judged by a stamp that the shard had reached. */

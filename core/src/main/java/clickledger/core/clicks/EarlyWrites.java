@@ -8,8 +8,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -75,7 +73,7 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
 
     private CompletableFuture<Stored> storeTimely(StoreAttempts request, LongPredicate isEarly) {
         List<Attempt> rows = new ArrayList<>();
-        BitSet timely = new BitSet();
+        List<Integer> timely = new ArrayList<>();
         // A later copy of an id waits with an early one, since the first copy must win.
         Set<ByteBuffer> earlyIds = new HashSet<>();
         AttemptRows row = new AttemptRows(request.rows());
@@ -84,22 +82,14 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
             if (isEarly.test(row.eventTimeMs())) {
                 earlyIds.add(id);
             } else if (!earlyIds.contains(id)) {
-                timely.set(item);
+                timely.add(item);
                 rows.add(row.toAttempt());
             }
         }
         CompletableFuture<Stored> rest = timely.isEmpty()
                 ? CompletableFuture.completedFuture(new Stored(machine.stampMs(), new byte[0]))
-                : leader.store(new StoreAttempts(AttemptRows.pack(rows), timely.cardinality()));
-        return rest.thenApply(stored -> {
-            byte[] statuses = new byte[request.count()];
-            Arrays.fill(statuses, ItemStatus.EARLY.code());
-            int next = 0;
-            for (int item = timely.nextSetBit(0); item >= 0; item = timely.nextSetBit(item + 1)) {
-                statuses[item] = stored.statuses()[next++];
-            }
-            return new Stored(stored.stampMs(), statuses);
-        });
+                : leader.store(new StoreAttempts(AttemptRows.pack(rows), rows.size()));
+        return rest.thenApply(stored -> stored.among(request.count(), timely, ItemStatus.EARLY.code()));
     }
 
     private CompletableFuture<Stored> clockIsWrong() {

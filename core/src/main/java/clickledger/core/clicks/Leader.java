@@ -11,6 +11,7 @@ import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.io.FormatGate;
 import clickledger.core.mending.StoreHistories;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -210,11 +213,18 @@ final class Leader {
     /** Later requests pass it. Attempts leave the backlog meanwhile, so that they get no others refused. */
     private void searchFirst(Pending.Write write, List<LineageSearch.Target> targets) {
         attemptBacklog.remove(write.answer());
+        boolean mayPart = context.allows(FormatGate.UNREAD_ATTEMPTS);
+        // Only ordinary attempts share their message with those of other senders.
+        boolean isHurried = mayPart && write instanceof Pending.Attempts some && some.notice() == null;
         SharedSearches.Asker asker = new SharedSearches.Asker(
-                write.author(), write.bytes(), context.loop().elapsedMs());
+                write.author(), write.bytes(), context.loop().elapsedMs(), isHurried);
         context.loop().whenDone(lineageLookups.find(asker, targets), (reads, failure) -> {
             if (failure != null) {
-                write.answer().completeExceptionally(refusalOfSearch(failure, write.rows()));
+                if (mayPart && write instanceof Pending.Attempts attempts) {
+                    storeOtherIds(attempts, targets, failure);
+                } else {
+                    write.answer().completeExceptionally(refusalOfSearch(failure, write.rows()));
+                }
                 return;
             }
             Pending.Write ready = write.with(Stream.concat(write.lineages().stream(), reads.values().stream())
@@ -223,6 +233,37 @@ final class Leader {
                 lookedUp(attempts);
             } else {
                 enqueue(ready);
+            }
+        });
+    }
+
+    /** All copies of an id stay back together, since the first must win. */
+    private void storeOtherIds(Pending.Attempts write, List<LineageSearch.Target> unread, Throwable failure) {
+        Set<String> clickIds =
+                unread.stream().map(target -> target.question().clickId()).collect(Collectors.toSet());
+        List<Attempt> rows = WritePart.attempts(write.request().rows());
+        List<Integer> places = IntStream.range(0, rows.size())
+                .filter(place -> !clickIds.contains(rows.get(place).clickId()))
+                .boxed()
+                .toList();
+        Refusal refusal = refusalOfSearch(failure, rows.size() - places.size());
+        if (places.isEmpty()) {
+            write.answer().completeExceptionally(refusal);
+            return;
+        }
+        StoreAttempts others = new StoreAttempts(
+                AttemptRows.pack(places.stream().map(rows::get).toList()), places.size());
+        pass(
+                store(others, write.notice()).thenApply(stored -> stored.among(rows.size(), places, Stored.UNREAD)),
+                write.answer());
+    }
+
+    private void pass(CompletableFuture<Stored> outcome, CompletableFuture<Stored> answer) {
+        context.loop().whenDone(outcome, (stored, failure) -> {
+            if (failure == null) {
+                answer.complete(stored);
+            } else {
+                answer.completeExceptionally(Refusal.of(failure));
             }
         });
     }
@@ -289,26 +330,18 @@ final class Leader {
                 }));
         // While it waits for a search of the history, it gets no other request refused.
         verdictBacklog.add(bytes, begun);
-        context.loop()
-                .whenDone(
-                        begun.thenCompose(search -> voidLookups.finish(search, bytes))
-                                .exceptionally(failure -> {
-                                    throw refusalOfSearch(
-                                            failure, request.verdicts().size());
-                                })
-                                .thenCompose(found -> {
-                                    requireNoBlindWait(request, found);
-                                    CompletableFuture<Stored> stored = screenAndStore(request, asSent, found, bytes);
-                                    verdictBacklog.add(bytes, stored);
-                                    return stored;
-                                }),
-                        (stored, failure) -> {
-                            if (failure == null) {
-                                answer.complete(stored);
-                            } else {
-                                answer.completeExceptionally(Refusal.of(failure));
-                            }
-                        });
+        pass(
+                begun.thenCompose(search -> voidLookups.finish(search, bytes))
+                        .exceptionally(failure -> {
+                            throw refusalOfSearch(failure, request.verdicts().size());
+                        })
+                        .thenCompose(found -> {
+                            requireNoBlindWait(request, found);
+                            CompletableFuture<Stored> stored = screenAndStore(request, asSent, found, bytes);
+                            verdictBacklog.add(bytes, stored);
+                            return stored;
+                        }),
+                answer);
     }
 
     private CompletableFuture<Stored> screenAndStore(

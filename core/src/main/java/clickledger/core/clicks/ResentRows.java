@@ -14,7 +14,6 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.ReplicaContext;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -192,13 +191,6 @@ final class ResentRows {
     }
 
     private static CompletableFuture<Stored> answer(int rows, List<Integer> kept, CompletableFuture<Stored> ofKept) {
-        return ofKept.thenApply(stored -> {
-            byte[] statuses = new byte[rows];
-            Arrays.fill(statuses, ItemStatus.DUPLICATE.code());
-            for (int i = 0; i < kept.size(); i++) {
-                statuses[kept.get(i)] = stored.statuses()[i];
-            }
-            return new Stored(stored.stampMs(), statuses);
-        });
+        return ofKept.thenApply(stored -> stored.among(rows, kept, ItemStatus.DUPLICATE.code()));
     }
 }

@@ -31,6 +31,9 @@ final class SharedSearches<T, A> {
     /** Leaves a second of the gateway's four for storing. */
     private static final long WAIT_MS = 3000;
 
+    /** A request in a hurry waits for no search that has run this long. */
+    private static final long HURRIED_MS = 1000;
+
     /** A sender that is silent for so long has given up. */
     private static final long WANTED_MS = 60_000;
 
@@ -60,8 +63,9 @@ final class SharedSearches<T, A> {
      *
      * @param author whose turns and memory it uses
      * @param sinceMs the loop's time at which its wait began
+     * @param isHurried whether other senders wait with it
      */
-    record Asker(String author, int bytes, long sinceMs) {}
+    record Asker(String author, int bytes, long sinceMs, boolean isHurried) {}
 
     private final class Sought {
         final Question<T> question;
@@ -101,6 +105,14 @@ final class SharedSearches<T, A> {
             this.asker = asker;
             this.asked = asked;
         }
+
+        boolean hasWaitedEnough() {
+            long nowMs = loop.elapsedMs();
+            return nowMs - asker.sinceMs() >= WAIT_MS
+                    || (asker.isHurried()
+                            && asked.stream()
+                                    .anyMatch(one -> one.answer == null && nowMs - one.line.beganMs >= HURRIED_MS));
+        }
     }
 
     /** An author's single voids don't wait for its files of thousands. */
@@ -111,6 +123,7 @@ final class SharedSearches<T, A> {
         final LineName name;
         final Set<Sought> next = new LinkedHashSet<>();
         final List<Sought> running = new ArrayList<>();
+        long beganMs;
 
         Line(LineName name) {
             this.name = name;
@@ -124,6 +137,7 @@ final class SharedSearches<T, A> {
                 lines.remove(name);
                 return;
             }
+            beganMs = loop.elapsedMs();
             List<T> targets = running.stream().map(one -> one.question.target()).toList();
             step(newSearch.apply(targets));
         }
@@ -201,10 +215,10 @@ final class SharedSearches<T, A> {
         if (asked.size() == questions.size() && asked.stream().allMatch(one -> one.answer != null)) {
             return CompletableFuture.completedFuture(take(asked));
         }
-        if (isFull) {
+        Waiter waiter = new Waiter(asker, asked);
+        if (isFull || waiter.hasWaitedEnough()) {
             return CompletableFuture.failedFuture(stillSearching());
         }
-        Waiter waiter = new Waiter(asker, asked);
         waiters.add(waiter);
         charge(author, asker.bytes());
         return waiter.answers;
@@ -284,9 +298,7 @@ final class SharedSearches<T, A> {
 
     private void look() {
         isLooking = false;
-        long overdueMs = loop.elapsedMs() - WAIT_MS;
-        endWaits(waiter -> waiter.asker.sinceMs() <= overdueMs)
-                .forEach(waiter -> waiter.answers.completeExceptionally(stillSearching()));
+        endWaits(Waiter::hasWaitedEnough).forEach(waiter -> waiter.answers.completeExceptionally(stillSearching()));
         sought.values().stream().filter(Sought::isAbandoned).toList().forEach(this::drop);
         kept.values().removeIf(Sought::isAbandoned);
         lookLater();

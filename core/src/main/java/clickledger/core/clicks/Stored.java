@@ -4,6 +4,8 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.model.ItemStatus;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,14 @@ public record Stored(
     private static final String WHY_IN_DOUBT =
             "one try between the nodes got no answer and may be stored, though another was rejected; send it again";
 
+    private static final String WHY_UNREAD =
+            "its shard has yet to read the earlier attempts of this click_id; send it again within a minute";
+
     /** In place of a status. Only the node that asked sets it, so it is never sent. */
     private static final byte IN_DOUBT = -1;
+
+    /** In place of a status: the attempt is not stored, since the search of its id has not ended. */
+    static final byte UNREAD = -2;
 
     public Stored(long stampMs, byte[] statuses) {
         this(stampMs, statuses, null);
@@ -46,14 +54,32 @@ public record Stored(
         return itemStampsMs == null ? stampMs : itemStampsMs[index];
     }
 
-    /** An item in doubt is {@link ItemStatus#EARLY}: it is too early to tell, and it must be sent again. */
+    /** An item in doubt or unread is {@link ItemStatus#EARLY}: it is too early to tell, and it must be sent again. */
     public ItemStatus status(int index) {
-        return statuses[index] == IN_DOUBT ? ItemStatus.EARLY : ItemStatus.of(statuses[index]);
+        return statuses[index] == IN_DOUBT || isUnread(index) ? ItemStatus.EARLY : ItemStatus.of(statuses[index]);
+    }
+
+    public boolean isUnread(int index) {
+        return statuses[index] == UNREAD;
     }
 
     /** For the sender of that item, which is {@link ItemStatus#EARLY}. */
     public String whyEarly(int index) {
-        return statuses[index] == IN_DOUBT ? WHY_IN_DOUBT : WHY_EARLY;
+        return switch (statuses[index]) {
+            case IN_DOUBT -> WHY_IN_DOUBT;
+            case UNREAD -> WHY_UNREAD;
+            default -> WHY_EARLY;
+        };
+    }
+
+    /** The answer to a write of so many items, of which this answers those at the places. The rest get the code {@code others}. */
+    Stored among(int items, List<Integer> places, byte others) {
+        byte[] all = new byte[items];
+        Arrays.fill(all, others);
+        for (int item = 0; item < places.size(); item++) {
+            all[places.get(item)] = statuses[item];
+        }
+        return new Stored(stampMs, all);
     }
 
     /** Takes back the rejections that a try at another moment need not get. The others hold as long as their key does. */

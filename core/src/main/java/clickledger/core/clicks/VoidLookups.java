@@ -130,7 +130,7 @@ final class VoidLookups {
             return CompletableFuture.completedFuture(begun.with(List.of()));
         }
         SharedSearches.Asker asker =
-                new SharedSearches.Asker(begun.verdicts.getFirst().author(), bytes, loop.elapsedMs());
+                new SharedSearches.Asker(begun.verdicts.getFirst().author(), bytes, loop.elapsedMs(), false);
         return lineages.answer(asker, BackfilledIds.questionsOf(begun.inexact.values()))
                 .thenAccept(begun::takeLineages)
                 .thenCompose(_ -> searches.find(asker, List.copyOf(begun.questions.values())))

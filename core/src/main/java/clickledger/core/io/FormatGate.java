@@ -53,6 +53,9 @@ public enum FormatGate {
     /** A leader logs the clicks of the duplicates that voids wait for. Until then each replica searches for them. */
     LOGGED_LINKS(4),
 
+    /** A leader leaves out the attempts whose ids it has yet to read. Until then it refuses their whole message. */
+    UNREAD_ATTEMPTS(4),
+
     // Reads of the ledger
     /** The read of a day's spend, and the role for it. */
     SPEND(3),

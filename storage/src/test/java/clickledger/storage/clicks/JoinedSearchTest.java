@@ -1,31 +1,84 @@
 package clickledger.storage.clicks;
 
 import static clickledger.core.model.ItemStatus.ACCEPTED;
+import static clickledger.core.model.ItemStatus.DUPLICATE;
+import static clickledger.core.model.ItemStatus.EARLY;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.testkit.KnownIssue;
 import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** A node joins the requests of many tokens in one message, and one of its ids may need a long search. */
 class JoinedSearchTest {
+    private static final Attempt STUCK = click("stuck");
+
     private final LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 1000));
 
-    /** A node joins the requests of many tokens in one message. */
-    @Test
-    @KnownIssue(failsWith = "still searching")
-    void aClickPassesARowOfItsMessageThatWaitsForALongSearch() {
-        shard.store(Collections.nCopies(500, click("stuck")).toArray(Attempt[]::new));
+    @BeforeEach
+    void aVoidWaitsOnAnIdWithManyAttempts() {
+        shard.store(Collections.nCopies(500, STUCK).toArray(Attempt[]::new));
         shard.store(new Verdict(
                 "v", "stuck", Verdict.Action.VOID, null, START_MS, "analyst", 99L, null, ClickRules.VERSION));
+    }
+
+    @Test
+    void aClickPassesARowOfItsMessageThatWaitsForALongSearch() {
         shard.loop().delaySearches(4000);
 
-        assertThat(shard.store(click("fresh"), click("stuck").backfilledAs("outage")))
-                .startsWith(ACCEPTED);
+        assertThat(shard.store(click("fresh"), STUCK.backfilledAs("outage"))).containsExactly(ACCEPTED, EARLY);
+    }
+
+    @Test
+    void aNewLeaderHoldsUpOtherIdsOnlyForTheFirstSecondOfItsSearch() {
+        restartAfterABackfill(10_000);
+        long beganMs = shard.loop().elapsedMs();
+
+        Stored first = shard.call(LoneShard.request(List.of(STUCK, click("a"), STUCK, click("a"))));
+        long firstMs = shard.loop().elapsedMs();
+        List<ItemStatus> second = shard.store(click("b"), STUCK);
+
+        assertThat(LoneShard.statuses(first)).containsExactly(EARLY, ACCEPTED, EARLY, DUPLICATE);
+        assertThat(first.whyEarly(0)).contains("has yet to read the earlier attempts");
+        assertThat(firstMs - beganMs).isLessThan(1500);
+        assertThat(second).containsExactly(ACCEPTED, EARLY);
+        assertThatThrownBy(() -> shard.store(STUCK)).hasMessageContaining("still searching");
+        assertThat(shard.loop().elapsedMs() - firstMs).isLessThan(200);
+
+        shard.loop().run(40_000);
+        assertThat(shard.store(STUCK, click("c"))).containsExactly(DUPLICATE, ACCEPTED);
+        assertThat(shard.netClicks()).isEqualTo(4);
+    }
+
+    @Test
+    void aQuickSearchPutsNothingOff() {
+        restartAfterABackfill(100);
+
+        assertThat(shard.store(STUCK, click("fresh"))).containsExactly(DUPLICATE, ACCEPTED);
+    }
+
+    @Test
+    void aNodeOfTheLastReleaseGetsNoAnswerThatItCannotRead() {
+        restartAfterABackfill(10_000);
+        shard.formatVersion = 3;
+
+        assertThatThrownBy(() -> shard.store(STUCK, click("fresh"))).hasMessageContaining("still searching");
+    }
+
+    private void restartAfterABackfill(long searchMs) {
+        shard.store(STUCK.backfilledAs("outage"));
+        shard.settle();
+        shard.restart();
+        shard.loop().delaySearches(searchMs);
     }
 
     private static Attempt click(String clickId) {
