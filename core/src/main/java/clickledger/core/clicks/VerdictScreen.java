@@ -58,7 +58,8 @@ final class VerdictScreen {
                         && (verdict.action() == Verdict.Action.VOID
                                 ? id.holdsKey(verdict)
                                 : id.holdsRetraction(verdict))) {
-                    statuses[place] = ItemStatus.DUPLICATE.code();
+                    statuses[place] =
+                            (isRulesRetractedVoid(id, verdict) ? ItemStatus.RETRACTED : ItemStatus.DUPLICATE).code();
                 } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
                 } else if (onlyIfFound.contains(place) && misses(id, verdict)) {
@@ -106,6 +107,12 @@ final class VerdictScreen {
             statuses[keptPlaces.get(i)] = ofGroup.statuses()[i];
         }
         return new Stored(ofGroup.stampMs(), statuses);
+    }
+
+    private static boolean isRulesRetractedVoid(Verdicts.Rehearsal id, Verdict verdict) {
+        return verdict.action() == Verdict.Action.VOID
+                && verdict.author().startsWith(Verdict.RULE_AUTHOR_PREFIX)
+                && id.holdsRetraction(verdict);
     }
 
     /** The repeat of a retraction that found no void must not withdraw one that has come since. */

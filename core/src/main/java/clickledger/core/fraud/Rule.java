@@ -75,7 +75,11 @@ public record Rule(
     }
 
     public String verdictId(long eventTimeMs) {
-        return RuleVerdictIds.of(id, eventTimeMs, salt);
+        return verdictId(eventTimeMs, 0);
+    }
+
+    String verdictId(long eventTimeMs, int round) {
+        return RuleVerdictIds.of(id, eventTimeMs, salt, round);
     }
 
     public Reasons retractionReasons() {

@@ -12,7 +12,6 @@ import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
@@ -22,20 +21,16 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
 import java.math.BigInteger;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes one rule forward on the control shard's leader, a step at a time: store the logged voids, find more clicks, log
- * them. A new leader goes on from what is logged. A void's id follows from its rule and its click, so one that is sent
- * again is not stored. That still costs its shard a lookup, so while one refuses, the others are not sent theirs again.
+ * them. A new leader goes on from what is logged.
  */
 final class RuleRunner {
     private static final Logger LOG = LoggerFactory.getLogger(RuleRunner.class);
@@ -60,13 +55,7 @@ final class RuleRunner {
     private @Nullable Long checkedThroughMs;
     private @Nullable String problem;
 
-    /** The logged voids that were last sent, and the shards that have stored theirs. */
-    private ByShard<List<ClickKey>> sentOutbox = ByShard.none();
-
-    private final Set<ShardId> storedOn = new HashSet<>();
-
-    /** Whether one of those voids is not known to have found its click. */
-    private boolean inDoubt;
+    private @Nullable SentOutbox sent;
 
     /** Whether the sweep's pass began after the last void was stored. Only such a pass ends a rule, so that its marks show a lost void. */
     private boolean passCoversVoids;
@@ -123,7 +112,9 @@ final class RuleRunner {
             term.schedule(RETRY_MS, this::run);
             return;
         }
-        loop.whenDone(sendOutbox(stored).thenCompose(_ -> step(stored)), (pauseMs, failure) -> {
+        SentOutbox outbox = sent != null && sent.isOf(stored.work()) ? sent : new SentOutbox(stored.work());
+        sent = outbox;
+        loop.whenDone(outbox.send(logs, stored.rule()).thenCompose(_ -> step(stored, outbox)), (pauseMs, failure) -> {
             problem = failure == null ? null : Refusal.of(failure).getMessage();
             if (failure != null && (review == null || endsReview(Refusal.of(failure)))) {
                 sweep = null;
@@ -154,12 +145,16 @@ final class RuleRunner {
     }
 
     /** Gives how long to pause before the next. */
-    private CompletableFuture<Long> step(Stored stored) {
+    private CompletableFuture<Long> step(Stored stored, SentOutbox outbox) {
         ByShard<List<Long>> costs = stored.work().outboxCosts();
-        if (inDoubt && costs != null) {
+        if (outbox.isInDoubt() && costs != null) {
             return new LateVoids(logs, stored.rule(), stored.work(), costs)
                     .costs()
-                    .thenCompose(late -> uncount(stored, late));
+                    .thenCompose(late -> uncount(stored, outbox, late));
+        }
+        if (outbox.needsAnotherRound() && stored.rule().retracted() == null) {
+            return table.propose(new Stepped(id, stored.rule().outcome(), outbox.after(stored.work(), logs)))
+                    .thenApply(_ -> 0L);
         }
         if (stored.rule().outcome().state() == State.RETRACTING) {
             return retract(stored);
@@ -176,35 +171,12 @@ final class RuleRunner {
         return stored.rule().isVoiding() ? findMore(stored) : completedFuture(WATCH_INTERVAL_MS);
     }
 
-    private CompletableFuture<?> sendOutbox(Stored stored) {
-        Rule rule = stored.rule();
-        ByShard<List<ClickKey>> outbox = stored.work().outbox();
-        if (!outbox.equals(sentOutbox)) {
-            sentOutbox = outbox;
-            storedOn.clear();
-            inDoubt = false;
-        }
-        return logs.each(shard -> outbox.isEmpty() || storedOn.contains(shard)
-                ? completedFuture(Done.DONE)
-                : store(
-                                shard,
-                                outbox.get(shard).stream()
-                                        .map(click -> voidOf(rule, click))
-                                        .toList())
-                        .thenApply(allAccepted -> {
-                            inDoubt |= !allAccepted;
-                            storedOn.add(shard);
-                            return Done.DONE;
-                        }));
-    }
-
     /** Takes the voids that came too late out of the figures, and empties the outbox so that this happens once. */
-    private CompletableFuture<Long> uncount(Stored stored, List<Long> lateCosts) {
+    private CompletableFuture<Long> uncount(Stored stored, SentOutbox outbox, List<Long> lateCosts) {
         if (lateCosts.isEmpty()) {
-            inDoubt = false;
-            return step(stored);
+            outbox.endDoubt();
+            return step(stored, outbox);
         }
-        Work work = stored.work();
         Outcome before = stored.rule().outcome();
         Outcome outcome = new Outcome(
                 before.state(),
@@ -212,22 +184,8 @@ final class RuleRunner {
                 lateCosts.stream().map(BigInteger::valueOf).reduce(before.voidedCostMicros(), BigInteger::subtract),
                 before.checkedThroughMs(),
                 null);
-        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), ByShard.none())))
+        return table.propose(new Stepped(id, outcome, outbox.after(stored.work(), logs)))
                 .thenApply(_ -> 0L);
-    }
-
-    /** The event time in its id tells apart two clicks that had one id, days apart. */
-    private static Verdict voidOf(Rule rule, ClickKey click) {
-        return new Verdict(
-                rule.verdictId(click.eventTimeMs()),
-                click.clickId(),
-                Verdict.Action.VOID,
-                rule.terms().reason(),
-                click.eventTimeMs(),
-                rule.author(),
-                null,
-                rule.terms().publicReason(),
-                ClickRules.VERSION);
     }
 
     private CompletableFuture<Long> findMore(Stored stored) {
@@ -412,14 +370,11 @@ final class RuleRunner {
                 .thenApply(_ -> 0L);
     }
 
-    /** Gives whether all were accepted. */
-    private CompletableFuture<Boolean> store(ShardId shard, List<Verdict> verdicts) {
-        CompletableFuture<Boolean> done = completedFuture(true);
-        return verdicts.isEmpty()
+    private CompletableFuture<Done> store(ShardId shard, List<Verdict> retractions) {
+        CompletableFuture<Done> done = completedFuture(Done.DONE);
+        return retractions.isEmpty()
                 ? done
-                : done.thenCompose(_ -> logs.store(shard, verdicts))
-                        .thenApply(answer -> IntStream.range(0, verdicts.size())
-                                .allMatch(place -> answer.status(place) == ItemStatus.ACCEPTED));
+                : done.thenCompose(_ -> logs.store(shard, retractions)).thenApply(_ -> Done.DONE);
     }
 
     private static List<Long> costs(List<Attempt> clicks) {

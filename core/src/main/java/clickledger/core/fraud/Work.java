@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outbox for each click shard, the clicks whose voids may not be stored yet; or empty
  * @param reviewed how many of the {@link Review.Asked requests for a review} are answered
  * @param outboxCosts the costs of the outbox's clicks, if the rule's figures count them already
+ * @param outboxRound how many voids of each of those clicks the rule itself has withdrawn. Each round has its own verdict ids
  */
 record Work(
         long step,
@@ -25,21 +26,27 @@ record Work(
         ByShard<Long> voidsFrom,
         ByShard<List<ClickKey>> outbox,
         @Since(1) long reviewed,
-        @Since(2) @Nullable ByShard<List<Long>> outboxCosts) {
+        @Since(2) @Nullable ByShard<List<Long>> outboxCosts,
+        @Since(4) int outboxRound) {
     Work(long step, Pass pass, ByShard<Long> voidsFrom, ByShard<List<ClickKey>> outbox, long reviewed) {
-        this(step, pass, voidsFrom, outbox, reviewed, null);
+        this(step, pass, voidsFrom, outbox, reviewed, null, 0);
     }
 
     Work withVoidsFrom(ByShard<Long> positions) {
-        return new Work(step, pass, positions, outbox, reviewed, outboxCosts);
+        return new Work(step, pass, positions, outbox, reviewed, outboxCosts, outboxRound);
     }
 
     Work next() {
-        return new Work(step + 1, pass, voidsFrom, outbox, reviewed, outboxCosts);
+        return new Work(step + 1, pass, voidsFrom, outbox, reviewed, outboxCosts, outboxRound);
     }
 
     Work next(Pass newPass, ByShard<Long> newVoidsFrom, ByShard<List<ClickKey>> newOutbox) {
         return new Work(step + 1, newPass, newVoidsFrom, newOutbox, reviewed);
+    }
+
+    /** The outbox is stored, and these of its clicks need another void. */
+    Work nextRound(ByShard<List<ClickKey>> clicks) {
+        return new Work(step + 1, pass, voidsFrom, clicks, reviewed, null, outboxRound + 1);
     }
 
     /** The next step is the first again, and the rule's voids may be anywhere. */
@@ -48,11 +55,11 @@ record Work(
     }
 
     Work withReviewed(long times) {
-        return new Work(step, pass, voidsFrom, outbox, times, outboxCosts);
+        return new Work(step, pass, voidsFrom, outbox, times, outboxCosts, outboxRound);
     }
 
     Work withOutboxCosts(@Nullable ByShard<List<Long>> costs) {
-        return new Work(step, pass, voidsFrom, outbox, reviewed, costs);
+        return new Work(step, pass, voidsFrom, outbox, reviewed, costs, outboxRound);
     }
 
     /** The same for a later map. */
@@ -63,7 +70,8 @@ record Work(
                 voidsFrom.inheritedIn(map),
                 byOwner(outbox, map),
                 reviewed,
-                outboxCosts == null ? null : byOwner(outboxCosts, map));
+                outboxCosts == null ? null : byOwner(outboxCosts, map),
+                outboxRound);
     }
 
     /** Takes one value for each click of the outbox. */

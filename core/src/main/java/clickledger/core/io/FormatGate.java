@@ -78,6 +78,8 @@ public enum FormatGate {
     LOOKUP_BY_ADVERTISER(4),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
     RULE_SALT(3),
+    /** A rule voids a click again, with another verdict id, if it has withdrawn its first void itself. */
+    RULE_ROUNDS(4),
     /** A rule's retraction may give reasons. */
     RETRACTION_REASONS(3),
 

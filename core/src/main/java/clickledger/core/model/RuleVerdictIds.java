@@ -18,9 +18,13 @@ public final class RuleVerdictIds {
 
     private RuleVerdictIds() {}
 
-    /** Only rules from before format version 3 have no salt. */
-    public static String of(long ruleId, long eventTimeMs, @Nullable String salt) {
-        return "rule-" + ruleId + "-" + eventTimeMs + (salt == null ? "" : "-" + salt);
+    /**
+     * Only rules from before format version 3 have no salt.
+     *
+     * @param round how many voids the rule has given this click before. It is spelt in zeros, since only this form was kept from senders
+     */
+    public static String of(long ruleId, long eventTimeMs, @Nullable String salt, int round) {
+        return "rule-" + ruleId + "-" + "0".repeat(round) + eventTimeMs + (salt == null ? "" : "-" + salt);
     }
 
     /** From the key of the request that makes the rule, which no other rule has. */

@@ -10,6 +10,7 @@ import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.Rule.State;
@@ -388,6 +389,94 @@ class RuleLifeTest {
     }
 
     @Test
+    void aRuleVoidsAgainWhatItsReviewHasWithdrawnOnceABackfillPassesTheLimit() {
+        Rule rule = ruleWhoseReviewHasWithdrawnTheVoidsOfTwoClicks();
+
+        shard.store(BACKFILLED);
+        control.loop().run(5000);
+
+        assertThat(shard.netClicks()).isZero();
+        assertThat(outcome(1).voidedClicks()).isEqualTo(3);
+
+        askForReviews(() -> {});
+        control.loop().run(2 * MINUTE_MS);
+        assertThat(shard.netClicks()).isZero();
+        assertThat(shard.call(new LookUpVerdicts(List.of("c0")))
+                        .ids()
+                        .getFirst()
+                        .verdicts())
+                .extracting(told -> told.verdict().verdictId())
+                .containsExactly(
+                        rule.verdictId(START_MS),
+                        rule.verdictId(START_MS),
+                        RuleVerdictIds.of(1, START_MS, rule.salt(), 1));
+
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(3000);
+        assertThat(shard.netClicks()).isEqualTo(3);
+    }
+
+    @Test
+    void butNotWhatASenderHasRetractedToo() {
+        Rule rule = ruleWhoseReviewHasWithdrawnTheVoidsOfTwoClicks();
+        shard.store(Samples.retractionOf(rule.verdictId(START_MS), "c0"));
+
+        shard.store(BACKFILLED);
+        control.loop().run(5000);
+        assertThat(shard.netClicks()).isOne();
+
+        shard.store(Samples.retractionOf(RuleVerdictIds.of(1, START_MS, rule.salt(), 1), "c1"));
+        askForReviews(() -> {});
+        control.loop().run(2 * MINUTE_MS);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aNewLeaderGivesTheFurtherVoidsThatAreLogged() {
+        Rule rule = ruleWhoseReviewHasWithdrawnTheVoidsOfTwoClicks();
+        String second = RuleVerdictIds.of(1, START_MS, rule.salt(), 1);
+        interception = request -> request instanceof StoreVerdicts store
+                        && store.verdicts().getFirst().verdictId().equals(second)
+                ? new CompletableFuture<>()
+                : null;
+        shard.store(BACKFILLED);
+        control.loop().run(5000);
+        assertThat(shard.netClicks()).isEqualTo(2);
+
+        interception = _ -> null;
+        control.restart();
+        control.loop().run(5000);
+
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    /** As if a restore had lost the third click of their burst. */
+    private Rule ruleWhoseReviewHasWithdrawnTheVoidsOfTwoClicks() {
+        Rule rule = create(limited(1, 2));
+        shard.rules = expect -> CompletableFuture.completedFuture(control.ask(expect));
+        click(1, START_MS, 2);
+        for (String clickId : List.of("c0", "c1")) {
+            shard.store(new Verdict(
+                    rule.verdictId(START_MS),
+                    clickId,
+                    Verdict.Action.VOID,
+                    null,
+                    START_MS,
+                    rule.author(),
+                    null,
+                    null,
+                    ClickRules.VERSION));
+        }
+        control.ask(new RuleRequests.AdoptVoids(1));
+        moveTo(START_MS + 4 * DAY_MS);
+        assertThat(shard.netClicks()).isZero();
+        askForReviews(() -> {});
+        control.loop().run(2 * MINUTE_MS);
+        assertThat(shard.netClicks()).isEqualTo(2);
+        return rule;
+    }
+
+    @Test
     void aReviewKeepsTheVoidsOfClicksThatLeaveTheIndexUnderIt() {
         click(1, START_MS, 3);
         moveTo(START_MS + 59 * DAY_MS);
@@ -591,7 +680,7 @@ class RuleLifeTest {
     @Test
     void aRuleVoidsAClickThoughASenderOnceTookAndRetractedItsVerdictId() {
         click(1, START_MS, 2);
-        String id = RuleVerdictIds.of(1, START_MS, null);
+        String id = RuleVerdictIds.of(1, START_MS, null, 0);
         shard.store(Samples.voidOf(id, "c0", START_MS));
         assertThat(shard.netClicks()).isOne();
         shard.store(Samples.retractionOf(id, "c0"));
