@@ -32,23 +32,20 @@ import org.jspecify.annotations.Nullable;
  * All click shards at once, for one piece of work.
  *
  * @param map the one for which the work is cut. A shard that has other keys by now refuses its searches
- * @param turns shared by all such work; see {@link #turnsFor}
- * @param caller whose turns its searches take
  * @param requireWanted throws once that work is no longer wanted, which ends a long scan
  * @param checkedPeriod if given, only a replica that has compared this period with the recount answers
  */
 record ClickLogs(
         ReplicaContext context,
         ShardMap map,
-        FairQueue turns,
-        String caller,
+        SearchTurns turns,
         Runnable requireWanted,
         @Nullable Integer checkedPeriod) {
     private static final long TIMEOUT_MS = 10_000;
     private static final int VERDICTS_A_PAGE = 5000;
 
-    ClickLogs(ReplicaContext context, FairQueue turns, String caller, Runnable requireWanted) {
-        this(context, context.shardMap(), turns, caller, requireWanted, null);
+    ClickLogs(ReplicaContext context, SearchTurns turns, Runnable requireWanted) {
+        this(context, context.shardMap(), turns, requireWanted, null);
     }
 
     /**
@@ -62,11 +59,11 @@ record ClickLogs(
     }
 
     ClickLogs afterCheckOf(int period) {
-        return new ClickLogs(context, map, turns, caller, requireWanted, period);
+        return new ClickLogs(context, map, turns, requireWanted, period);
     }
 
     ClickLogs onNewestMap() {
-        return new ClickLogs(context, turns, caller, requireWanted);
+        return new ClickLogs(context, turns, requireWanted);
     }
 
     <R> CompletableFuture<ByShard<R>> each(Function<ShardId, CompletableFuture<R>> step) {
@@ -97,7 +94,7 @@ record ClickLogs(
 
     /** Asks, in its turn, for something that reads rows. */
     <R> CompletableFuture<R> search(ShardId shard, Request<R> request) {
-        return turns.run(caller, () -> ask(shard, request));
+        return turns.run(() -> ask(shard, request));
     }
 
     CompletableFuture<ByShard<Search.End>> ends() {

@@ -42,7 +42,8 @@ final class DoneRules {
     private DoneRules(ReplicaContext context, RuleTable table, FairQueue turns) {
         this.table = table;
         term = new TermScope(context.loop());
-        anyLogs = new ClickLogs(context, turns, "rules that are done", term::requireOpen);
+        anyLogs = new ClickLogs(
+                context, new SearchTurns(context.loop(), turns, "rules that are done"), term::requireOpen);
     }
 
     static DoneRules watch(ReplicaContext context, RuleTable table, FairQueue turns) {

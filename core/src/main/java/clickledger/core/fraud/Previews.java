@@ -31,7 +31,7 @@ final class Previews {
             throw new Refusal(Refusal.Code.OVERLOADED, MAX_RUNNING + " previews are running already");
         }
         long deadlineMs = context.loop().elapsedMs() + TIME_MS;
-        ClickLogs logs = new ClickLogs(context, turns, "previews", () -> {
+        ClickLogs logs = new ClickLogs(context, new SearchTurns(context.loop(), turns, "previews"), () -> {
             if (context.loop().elapsedMs() > deadlineMs) {
                 throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
             }

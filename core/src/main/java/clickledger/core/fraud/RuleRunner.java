@@ -74,7 +74,7 @@ final class RuleRunner {
         this.fellows = fellows;
         this.id = id;
         term = new TermScope(loop);
-        logs = new ClickLogs(context, turns, "rule " + id, term::requireOpen);
+        logs = new ClickLogs(context, SearchTurns.ofRule(loop, turns, id), term::requireOpen);
     }
 
     static RuleRunner start(

@@ -18,9 +18,9 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -158,18 +158,23 @@ class RuleMemoryTest {
 
     @Test
     void aRuleWhoseSearchesHangLeavesATurnForOthers() {
-        assertThat(previewBesideHungRules(1)).isCompleted();
+        assertThat(previewBesideHungRules(1, 100)).isCompleted();
     }
 
     @Test
-    @KnownIssue(failsWith = "the preview has had its turn")
     void soDoTwoSuchRules() {
-        assertThat(previewBesideHungRules(2).isDone())
+        assertThat(previewBesideHungRules(2, 100).isDone())
                 .as("the preview has had its turn")
                 .isTrue();
     }
 
-    private CompletableFuture<?> previewBesideHungRules(int rules) {
+    @ParameterizedTest
+    @CsvSource({"2, 103000", "5, 305000"})
+    void alsoAfterTheirSearchesHaveTimedOut(int rules, long afterMs) {
+        assertThat(previewBesideHungRules(rules, afterMs)).isCompleted();
+    }
+
+    private CompletableFuture<?> previewBesideHungRules(int rules, long afterMs) {
         ClusterSpec one = shard.spec();
         ClusterSpec wide =
                 new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 4, 2, one.salting(), 42, 1000);
@@ -179,9 +184,14 @@ class RuleMemoryTest {
                 if (to.kind() != ShardId.Kind.CLICK) {
                     return noPeer();
                 }
-                return request instanceof Search.SelectClicks
-                        ? new CompletableFuture<>()
-                        : CompletableFuture.completedFuture(shard.call(request));
+                if (!(request instanceof Search.SelectClicks)) {
+                    return CompletableFuture.completedFuture(shard.call(request));
+                }
+                CompletableFuture<R> hung = new CompletableFuture<>();
+                loop().schedule(
+                                timeoutMs,
+                                () -> hung.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "no answer")));
+                return hung;
             }
         };
         bursts(1, 3, 2);
@@ -189,7 +199,7 @@ class RuleMemoryTest {
             leader.ask(new RuleRequests.Create(
                     "hangs" + rule, new RuleTerms(terms(rule).filter(), null, null, null), "ann"));
         }
-        leader.loop().run(100);
+        leader.loop().run(afterMs);
 
         CompletableFuture<?> preview = leader.send(new RuleRequests.Preview(terms(1)));
         leader.loop().run(100);
