@@ -56,7 +56,7 @@ final class Review {
     private final ByShard<Long> voidsEnd;
     private final ClickFilter filter;
 
-    /** A retraction is for good. So it waits until its minute can gain no click, and all of those are checked. */
+    /** A retraction waits until only a backfill can add to its minute, and all of the minute's clicks are checked. */
     private final long settledBeforeMs;
 
     /** Null for a rule with no limit. */
