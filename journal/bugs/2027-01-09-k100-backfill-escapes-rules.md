@@ -23,8 +23,9 @@ The same check closes a case that came from reading: a shard whose stamp lags th
 Neither was built. The fix changes no format, and holds on each upgraded leader at once. A leader of 0.4.0 gives no notice, so the gateway also gives one until the upgrade is finished.
 The control shard now logs one notice for each shard that a request reaches, in place of one for the request. An ordinary message pays one look at each block's header.
 
-It does not find the clicks that escaped under 0.4.0. A new rule with the same terms and another reason voids them.
+It does not find the clicks that escaped under 0.4.0. A new rule with the same terms and another reason should void them; that was not tried.
 
 ## Test
 
 `RuleLifeTest` holds a notice back while the time leaps, stores set-aside rows under a rule that is done, and lets a shard lag. The simulation's senders no longer give a notice.
+Both finders' scripts pass, with and without `--control`.

@@ -20,6 +20,7 @@ Until an upgrade is finished, the preview reads a row that has an advertiser thr
 ## Test
 
 `PreviewPropertyTest` previews each backfill and looks up each void of a seeded history on the rules' borders, and then sends it. It passed 200 seeds.
-`PreviewsTest` does the same through the command on three nodes.
+`PreviewsTest` does the same through the command on three nodes. Both finders' scripts pass, with and without `--control`.
+An independent model agreed with 4,500 lookups of a draft.
 
-That test first demanded that the bill rise by a backfill's previewed cost, and failed. The preview prices the new clicks, and a void that waits may take one at once. The manual now says so.
+`PreviewsTest` first demanded that the bill rise by a backfill's previewed cost, and failed. The preview prices the new clicks, and a void that waits may take one at once. It passes since it counts the void clicks too, and the manual now says so.

@@ -1,20 +1,16 @@
-# The search for a stuck id refuses other tokens' clicks (open)
+**Fix.** If the search does not end in time, or fails, `Leader.storeOtherIds` stores the message's other rows, and those with the sought ids are answered `retry`. All copies of an id stay back together, so the first still wins.
+A message of ordinary clicks waits only for a search that has run less than a second. After that it is parted at once, so that the stuck sender's rows don't fill the node's queue to the shard either. A backfill waits 3 s, as before.
+The new answer is one that a node of 0.4.0 can't read, so it waits for `upgrade finish`.
 
-**Found by** the independent check of the fixes for backfills and the fence, made by a model. It is what is left of K94, in which the nodes ended.
+| option | why not |
+|---|---|
+| Put a row off as soon as it needs a search | Most searches take milliseconds, and their senders would have to repeat |
+| `ShardQueue` sends a refused message's parts singly | Each sender would first wait the 3 s, and one request's other rows would still be refused |
 
-**Promise.** P22: a sender with its own token doesn't hold up others. Nothing is lost or counted wrongly.
+Neither was built.
 
-**It takes** an id with millions of attempts, a backfilled one and a waiting void. Its sender must still be sending when the shard gets a leader that has not read that id.
+**Result.** With the finder's script, the other token got only 200 in two runs, and waited at most 1.4 s in each. In the control run it waited 0.4 s. The script is deleted.
 
-**How it showed.** The id had 6 million attempts. After a restart of a lone node, another token's fresh clicks got 429 with "is still searching", for up to 6 and 9 s in two runs.
-With an ordinary attempt in place of the backfilled one they got none, and waited at most 0.6 s, in two runs.
-On three nodes that were restarted in turn, with one token, the senders of other ids twice waited, for 5 and 14 s. The machine was busy. By reading, the wait grows with the id's attempts.
+**What remains,** by reading. Ordinary clicks' searches run one at a time. So the repeat of another id, for which a void waits though it has a click, is `retry` until the long search ends.
 
-**Cause.** `RequestCoalescer` joins many tokens' clicks in one message. If one row needs a lineage that `KnownLineages` lacks, `Proposer.goesToSearch` parks the whole message, and `SharedSearches` refuses it after 3 s.
-The senders that were refused together repeat together, and so are joined again. Followers take the links from the log, so a new leader knows no lineage. Before `upgrade finish` they read it themselves: there one run had no such wait after restarts, but a few refusals during the backfill.
-
-**Suggested fix,** not tried. Answer `retry` only for the rows that need the search, and store the rest. Or have `ShardQueue` send the parts of such a message singly.
-
-**Test.** `known-issues/operator/stuck_id_search_refuses_others.py`, in the resources of the system tests.
-
-**Expected to fail:** `JoinedSearchTest`, which assumes the first of those fixes.
+**Test.** `JoinedSearchTest`. The simulation's senders now accept such an answer, but only for an id that has had a void.
