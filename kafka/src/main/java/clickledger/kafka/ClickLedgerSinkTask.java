@@ -4,6 +4,7 @@ import clickledger.client.Batch;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.kafka.Rejections.Rejection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init") // Connect calls start first.
 public final class ClickLedgerSinkTask extends SinkTask {
     private static final Logger LOG = LoggerFactory.getLogger(ClickLedgerSinkTask.class);
+
+    /** A fresher void that finds no click has most likely overtaken it, and waits for it. */
+    private static final Duration USUAL_LAG = Duration.ofMinutes(10);
 
     private final Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>();
 
@@ -132,6 +136,7 @@ public final class ClickLedgerSinkTask extends SinkTask {
         } catch (CompletionException e) {
             throw new ConnectException("the cluster refused the request; " + e.getMessage(), e);
         }
+        List<SinkRecord> unmatched = new ArrayList<>();
         for (int i = 0; i < records.size(); i++) {
             Outcome outcome = outcomes.get(i);
             if (outcome.status() == Outcome.Status.REJECTED) {
@@ -145,7 +150,37 @@ public final class ClickLedgerSinkTask extends SinkTask {
                             outcome.detail());
                 }
                 unconfirmed.add(Position.of(records.get(i)));
+            } else if (outcome.status() == Outcome.Status.PENDING || "unmatched".equals(outcome.code())) {
+                unmatched.add(records.get(i));
             }
+        }
+        tellOfUnmatched(unmatched, rejected);
+    }
+
+    /** A void with no time looks back 24 h from its arrival, so lag can put its click out of reach. */
+    private void tellOfUnmatched(List<SinkRecord> verdicts, List<Rejection> rejected) {
+        long freshFromMs = System.currentTimeMillis() - USUAL_LAG.toMillis();
+        List<SinkRecord> waiting = new ArrayList<>();
+        for (SinkRecord verdict : verdicts) {
+            Long writtenMs = verdict.timestamp();
+            if ((writtenMs == null || writtenMs < freshFromMs) && mapping.isVoidWithNoTime(verdict.value())) {
+                rejected.add(new Rejection(
+                        verdict,
+                        new RejectedException(
+                                "unmatched",
+                                "the void came late, has no event_time, and found no click of the last 24 h. If its"
+                                        + " click is older, send it with an event_time and a new verdict_id")));
+            } else {
+                waiting.add(verdict);
+            }
+        }
+        if (!waiting.isEmpty()) {
+            Position first = Position.of(waiting.get(0));
+            LOG.warn(
+                    "Verdicts that are stored, but have found no click or void yet: {}. The first is in {} at offset {}",
+                    waiting.size(),
+                    first.partition,
+                    first.offset);
         }
     }
 

@@ -89,6 +89,12 @@ final class FieldMapping {
         }
     }
 
+    /** Of a value that {@link #toItem} has taken. */
+    boolean isVoidWithNoTime(@Nullable Object value) {
+        JsonNode item = JSON.readTree(toItem(value));
+        return item.path("action").stringValue("").equals("void") && !item.hasNonNull("event_time");
+    }
+
     private static JsonNode toTree(@Nullable Object value) {
         if (value instanceof String text) {
             return JSON.readTree(text);

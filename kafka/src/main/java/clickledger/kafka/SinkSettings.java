@@ -3,6 +3,7 @@ package clickledger.kafka;
 import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
 import static org.apache.kafka.common.config.ConfigDef.Type.INT;
 import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
 import static org.apache.kafka.common.config.ConfigDef.Type.PASSWORD;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -37,14 +39,21 @@ final class SinkSettings extends AbstractConfig {
     private static final String KIND = PREFIX + "kind";
     private static final String FIELDS = PREFIX + "fields";
     private static final String TIMEOUT_MS = PREFIX + "timeout.ms";
+    private static final String ALLOW_SKIPS = PREFIX + "allow.skipped.records";
     private static final String TOLERANCE = "errors.tolerance";
     private static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
     private static final String ISOLATION = "consumer.override.isolation.level";
     private static final String AUTO_COMMIT = "consumer.override.enable.auto.commit";
     private static final String OFFSET_RESET = "consumer.override.auto.offset.reset";
+    private static final String ACKS = "producer.override.acks";
+    private static final String TRANSFORMS = "transforms";
     private static final String CONVERTER = "value.converter";
     private static final String REPLACES_NULL = ".replace.null.with.default";
     private static final String IGNORES_DEFAULT = ".ignore.default.for.nullables";
+
+    /** By their names or aliases. */
+    private static final Pattern CONVERTERS_THAT_NEVER_FAIL =
+            Pattern.compile("(org\\.apache\\.kafka\\.connect\\.\\w+\\.)?(ByteArray|String)(Converter)?");
 
     static final String HOW_TO_KEEP_NULLS = "name the " + CONVERTER + " in the connector, with " + CONVERTER
             + REPLACES_NULL + "=false for JsonConverter or " + CONVERTER + IGNORES_DEFAULT
@@ -85,7 +94,13 @@ final class SinkSettings extends AbstractConfig {
                         30_000,
                         Range.atLeast(1),
                         LOW,
-                        "How long a task tries records before it logs an error and starts over with them.");
+                        "How long a task tries records before it logs an error and starts over with them.")
+                .define(
+                        ALLOW_SKIPS,
+                        BOOLEAN,
+                        false,
+                        LOW,
+                        "Accept that a record which fails in a converter or transform is lost if its dead letter is.");
     }
 
     static List<ConfigValue> validate(Map<String, String> given) {
@@ -104,24 +119,48 @@ final class SinkSettings extends AbstractConfig {
                 refuse.accept(name, "there is no such setting");
             }
         }
-        // Connect itself would skip what its converter can't read, before a task sees it.
-        if (toleratesErrors(given) && text(given, DEAD_LETTER_TOPIC).isEmpty()) {
-            refuse.accept(TOLERANCE, "'all' would drop bad records, so set " + DEAD_LETTER_TOPIC + " too");
-        }
         validateConsumer(given, refuse);
+        if (toleratesErrors(given)) {
+            validateDeadLetters(given, refuse);
+        }
         return new ArrayList<>(values.values());
     }
 
-    /** A connector can neither configure its consumer nor see the worker's settings. */
+    /** A connector can't see the worker's settings, so it must override each that could lose a record. */
     private static void validateConsumer(Map<String, String> given, BiConsumer<String, String> refuse) {
         if (!text(given, ISOLATION).equals("read_committed")) {
             refuse.accept(ISOLATION, "set it to read_committed, or the records of aborted transactions would count");
         }
-        if (text(given, AUTO_COMMIT).equalsIgnoreCase("true")) {
-            refuse.accept(AUTO_COMMIT, "remove it, or records would be committed before they are confirmed");
+        if (!text(given, AUTO_COMMIT).equalsIgnoreCase("false")) {
+            refuse.accept(AUTO_COMMIT, "set it to false, or records could be committed before they are confirmed");
         }
-        if (!List.of("", "earliest", "none").contains(text(given, OFFSET_RESET))) {
-            refuse.accept(OFFSET_RESET, "remove it, or a restart before a partition's first commit would skip records");
+        if (!List.of("earliest", "none").contains(text(given, OFFSET_RESET))) {
+            refuse.accept(
+                    OFFSET_RESET,
+                    "set it to earliest, or a restart before a partition's first commit could skip records");
+        }
+    }
+
+    private static void validateDeadLetters(Map<String, String> given, BiConsumer<String, String> refuse) {
+        if (text(given, DEAD_LETTER_TOPIC).isEmpty()) {
+            refuse.accept(TOLERANCE, "'all' would drop bad records, so set " + DEAD_LETTER_TOPIC + " too");
+        }
+        if (!List.of("all", "-1").contains(text(given, ACKS))) {
+            refuse.accept(ACKS, "set it to all, or a record could be committed before its dead letter is safe");
+        }
+        if (text(given, ALLOW_SKIPS).equalsIgnoreCase("true")) {
+            return;
+        }
+        // A task never sees a record that fails in one of these, and Connect doesn't wait for its dead letter.
+        String why = ". With " + TOLERANCE + "=all, a record that fails there is lost if its dead letter can't be"
+                + " written. Or remove " + TOLERANCE + ", or accept that with " + ALLOW_SKIPS + "=true";
+        for (String converter : List.of("key.converter", CONVERTER, "header.converter")) {
+            if (!CONVERTERS_THAT_NEVER_FAIL.matcher(text(given, converter)).matches()) {
+                refuse.accept(converter, "set it to org.apache.kafka.connect.converters.ByteArrayConverter" + why);
+            }
+        }
+        if (!text(given, TRANSFORMS).isEmpty()) {
+            refuse.accept(TRANSFORMS, "remove them" + why);
         }
     }
 
@@ -161,7 +200,7 @@ final class SinkSettings extends AbstractConfig {
                 : !converter.isEmpty()
                         && text(given, CONVERTER + IGNORES_DEFAULT).equalsIgnoreCase("true");
         return converterKeeps
-                && Stream.of(text(given, "transforms").split(",", -1))
+                && Stream.of(text(given, TRANSFORMS).split(",", -1))
                         .filter(name -> !name.isBlank())
                         .allMatch(name -> text(given, "transforms." + name.trim() + REPLACES_NULL)
                                 .equalsIgnoreCase("false"));

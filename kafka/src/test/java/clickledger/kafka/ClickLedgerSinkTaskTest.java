@@ -66,14 +66,13 @@ class ClickLedgerSinkTaskTest {
 
     @BeforeEach
     void prepare() throws IOException {
-        node = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/clicks", this::answer);
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/", this::answer);
         node.start();
+        settings.putAll(Manual.connector());
+        settings.remove("clickledger.ca.file");
+        settings.remove("clickledger.fields");
         settings.put("clickledger.urls", "http://127.0.0.1:" + node.getAddress().getPort());
         settings.put("clickledger.token", "secret");
-        settings.put("consumer.override.isolation.level", "read_committed");
-        settings.put("errors.tolerance", "all");
-        settings.put("errors.deadletterqueue.topic.name", "dead");
         ErrantRecordReporter reporter = (record, why) -> {
             deadLetters.add(record.kafkaOffset() + " " + why.getMessage());
             return writesThatEndAtOnce-- > 0 ? CompletableFuture.completedFuture(null) : new WriteUnderWay();
@@ -224,7 +223,16 @@ class ClickLedgerSinkTaskTest {
             consumer.override.isolation.level | | aborted transactions
             consumer.override.isolation.level | read_uncommitted | aborted transactions
             consumer.override.enable.auto.commit | TRUE | before they are confirmed
-            consumer.override.auto.offset.reset | latest | would skip records
+            consumer.override.enable.auto.commit | | before they are confirmed
+            consumer.override.auto.offset.reset | latest | could skip records
+            consumer.override.auto.offset.reset | | could skip records
+            producer.override.acks | 1 | before its dead letter is safe
+            producer.override.acks | | before its dead letter is safe
+            key.converter | | a record that fails there is lost
+            header.converter | | a record that fails there is lost
+            value.converter | org.apache.kafka.connect.json.JsonConverter | a record that fails there is lost
+            value.converter | com.example.StringConverter | a record that fails there is lost
+            transforms | rename | a record that fails there is lost
             clickledger.url | x | no such setting
             errors.deadletterqueue.topic.name | ' ' | would drop bad records
             """)
@@ -251,6 +259,7 @@ class ClickLedgerSinkTaskTest {
             """)
     void aDefaultCostIsBilledOnlyIfItCannotHaveBeenANull(
             String converter, String option, String transforms, boolean isBilled) {
+        settings.put("clickledger.allow.skipped.records", "true");
         settings.put("clickledger.fields", "cost_micros=/bids/0/cost");
         settings.put("value.converter", converter);
         settings.put("value.converter." + option.replaceFirst("=.*", ""), option.replaceFirst(".*=", ""));
@@ -270,6 +279,51 @@ class ClickLedgerSinkTaskTest {
         assertThat(deadLetters)
                 .hasSize(isBilled ? 0 : 1)
                 .allMatch(letter -> letter.startsWith("0 invalid: cost_micros is its schema's default"));
+    }
+
+    @Test
+    void anyConverterOrTransformIsTakenWhereItsFailureStopsTheTask() {
+        settings.remove("errors.tolerance");
+        settings.put("value.converter", "AvroConverter");
+        settings.put("transforms", "rename");
+        task.start(settings);
+        task.put(records("good"));
+        assertThat(committable()).containsExactly(1L);
+    }
+
+    /** A repeat is answered as {@code repeated} is, so a crash or a lost answer must not hide the void. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            pending, void, , 1500, true
+            pending, void, , 11, true
+            pending, void, , , true
+            repeated, void, , 1500, true
+            pending, void, , 0, false
+            pending, void, 1, 1500, false
+            pending, retract, , 1500, false
+            found, void, , 1500, false
+            """)
+    void aLateVoidWithNoTimeThatFindsNoClickIsADeadLetter(
+            String id, String action, Long eventTime, Long lagMinutes, boolean isDead) {
+        settings.put("clickledger.kind", "verdicts");
+        settings.put("clickledger.fields", "event_time=at");
+        Map<String, Object> verdict = new HashMap<>(Map.of("verdict_id", "v", "click_id", id, "action", action));
+        verdict.put("at", eventTime);
+        Long writtenMs = lagMinutes == null ? null : System.currentTimeMillis() - lagMinutes * 60_000;
+        task.start(settings);
+
+        task.put(List.of(record(null).newRecord("clicks", 3, null, null, null, verdict, writtenMs)));
+
+        assertThat(deadLetters).hasSize(isDead ? 1 : 0).allMatch(letter -> letter.startsWith("0 unmatched: "));
+        assertThat(committable()).containsExactly(1L);
+    }
+
+    /** Connect would create it with the broker's 7 days, and a dead letter keeps its record's timestamp. */
+    @Test
+    void theManualsDeadLetterTopicNeverExpires() throws IOException {
+        String topic = settings.get("errors.deadletterqueue.topic.name");
+        assertThat(Manual.find("(?s)--create --topic " + topic + " (.*?)```"))
+                .contains("retention.ms=-1", "retention.bytes=-1", "cleanup.policy=delete");
     }
 
     private void assertStops(String why) {
@@ -310,6 +364,10 @@ class ClickLedgerSinkTaskTest {
                     results.add(Map.of("index", i, "status", "rejected", "code", "too_old", "detail", "why"));
                 } else if (lines.get(i).contains("down") && shardIsDown) {
                     results.add(Map.of("index", i, "status", "retry", "code", "unavailable"));
+                } else if (lines.get(i).contains("pending")) {
+                    results.add(Map.of("index", i, "status", "pending"));
+                } else if (lines.get(i).contains("repeated")) {
+                    results.add(Map.of("index", i, "status", "duplicate", "code", "unmatched"));
                 }
             }
             byte[] body = JSON.writeValueAsBytes(Map.of("accepted", lines.size() - results.size(), "results", results));

@@ -158,6 +158,8 @@ class RealKafkaTest {
         sink.put("clickledger.fields", "click_id=click");
         sink.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
         addDeadLetterTopic(sink);
+        assertThat(configure(sink, 400)).contains("a record that fails there is lost");
+        sink.put("clickledger.allow.skipped.records", "true");
         configure(sink, 200);
         for (int number = 0; number < VOIDS; number++) {
             topics.send("verdicts", "c" + number, verdict(number, "void", "score"));
@@ -251,21 +253,14 @@ class RealKafkaTest {
     }
 
     private Map<String, String> sink(String topic, String role) throws Exception {
-        return new HashMap<>(Map.of(
-                "connector.class",
-                "clickledger.kafka.ClickLedgerSink",
-                "topics",
-                topic,
-                "tasks.max",
-                "2",
-                ISOLATION,
-                "read_committed",
-                "clickledger.urls",
-                String.join(",", stack.nodeUrls()),
-                "clickledger.token",
-                stack.tokenFor(role),
-                "clickledger.timeout.ms",
-                "1000"));
+        Map<String, String> sink = Manual.connector();
+        sink.keySet().removeIf(name -> name.matches("(errors|clickledger)\\..*|.*max.poll.records"));
+        sink.put("topics", topic);
+        sink.put("tasks.max", "2");
+        sink.put("clickledger.urls", String.join(",", stack.nodeUrls()));
+        sink.put("clickledger.token", stack.tokenFor(role));
+        sink.put("clickledger.timeout.ms", "1000");
+        return sink;
     }
 
     private static void addDeadLetterTopic(Map<String, String> sink) {
