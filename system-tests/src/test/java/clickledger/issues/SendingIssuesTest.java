@@ -19,8 +19,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -38,7 +36,6 @@ import tools.jackson.databind.json.JsonMapper;
 class SendingIssuesTest {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
     private static final String CREDITS = "credit_id,advertiser_id,amount_micros,kind,reason\n";
-    private static final String SHIPPED = "/v1/clicks?on_rejected=continue";
 
     @TempDir
     static Path folder;
@@ -53,26 +50,6 @@ class SendingIssuesTest {
     @AfterAll
     static void stop() {
         cluster.close();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the bytes of a shipper's answer")
-    void aShippersAnswerFitsInWhatFluentBitReads() {
-        JsonNode answer = cluster.store(SHIPPED, Collections.nCopies(200, click("repeated", 1, 1, NOON, 1)));
-
-        assertThat(answer.toString().length())
-                .as("the bytes of a shipper's answer")
-                .isLessThan(4096);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "but was: 413")
-    void noNumberOfBadLinesHoldsUpAShippersGoodOne() {
-        List<Map<String, Object>> lines = new ArrayList<>(Collections.nCopies(10_001, Map.of("click_id", "bad")));
-        lines.add(click("good", 1, 1, NOON, 1));
-
-        assertThat(answered(() -> cluster.node(1).post(SHIPPED, lines)).status())
-                .isEqualTo(200);
     }
 
     @Test

@@ -41,9 +41,9 @@ final class ClickLanes {
         laneOf(senderOf(caller)).admit();
     }
 
-    CompletableFuture<WriteAnswer> take(Call call, ClickReader reader) {
+    CompletableFuture<WriteAnswer> take(Call call, ClickReader reader, OnRejected onRejected) {
         Sender sender = senderOf(call.caller());
-        return laneOf(sender).take(call, reader).thenApply(answer -> {
+        return laneOf(sender).take(call, reader, onRejected).thenApply(answer -> {
             int stored = answer.accepted() + answer.duplicate();
             storedClicks.add(stored);
             double share = sender.duplicateShare;

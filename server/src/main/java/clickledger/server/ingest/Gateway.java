@@ -11,7 +11,6 @@ import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
-import clickledger.server.http.Json;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
@@ -33,13 +32,8 @@ public final class Gateway {
     private static final int USUAL_VERDICTS_PER_SHARD = 1 << 15;
 
     private static final Parameter ON_REJECTED = Parameter.optional(
-            "on_rejected", "fail (the default) answers 422 if any item is rejected. continue answers 200 instead.");
-
-    /** A log shipper reads only the status, and may send a batch again for ever if that is no success. */
-    private enum OnRejected {
-        FAIL,
-        CONTINUE
-    }
+            "on_rejected",
+            "fail (the default) answers 422 if any item is rejected. continue answers 200 instead, with only the first few results.");
 
     private final String currency;
     private final KnownLayouts layouts = new KnownLayouts();
@@ -118,14 +112,14 @@ public final class Gateway {
 
     private CompletableFuture<Reply> takeClicks(Call call) {
         OnRejected onRejected = call.choice(ON_REJECTED.name(), OnRejected.FAIL);
-        return clicks.take(call, new ClickReader(currency, layouts))
+        return clicks.take(call, new ClickReader(currency, layouts), onRejected)
                 .thenApply(answer -> reply(answer, onRejected, clickCounts));
     }
 
     private CompletableFuture<Reply> takeVerdicts(Call call) {
         OnRejected onRejected = call.choice(ON_REJECTED.name(), OnRejected.FAIL);
         String token = call.caller().name();
-        return verdicts.take(call, new VerdictReader(token)).thenApply(answer -> {
+        return verdicts.take(call, new VerdictReader(token), onRejected).thenApply(answer -> {
             verdictPace.answered(token, Objects.requireNonNull(answer.pending()));
             return reply(answer, onRejected, verdictCounts);
         });
@@ -133,7 +127,6 @@ public final class Gateway {
 
     private static Reply reply(WriteAnswer answer, OnRejected onRejected, ItemCounts counts) {
         counts.add(answer);
-        int status = onRejected == OnRejected.CONTINUE && answer.retry() == 0 ? 200 : answer.httpStatus();
-        return Reply.of(status, Json.CONTENT_TYPE, answer.toJson());
+        return onRejected.replyWith(answer);
     }
 }

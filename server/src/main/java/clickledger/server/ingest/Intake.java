@@ -66,7 +66,7 @@ final class Intake<P extends Part> {
         }
     }
 
-    CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
+    CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader, OnRejected onRejected) {
         // The room may have gone while the body came.
         admit();
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
@@ -74,6 +74,9 @@ final class Intake<P extends Part> {
         Routing<P> current = currentRouting();
         ParsedBatch<P> batch =
                 new ParsedBatch<>(reader, current.map(), call.body().length());
+        if (onRejected == OnRejected.CONTINUE) {
+            batch.takeAnyNumberOfInvalid();
+        }
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
         PartSender<P> sender = new PartSender<>(

@@ -24,6 +24,7 @@ final class ParsedBatch<P extends ItemGroup> {
     private final List<@Nullable P> openParts;
     private final List<Routed<P>> parts = new ArrayList<>();
     private final List<ItemResult> invalid = new ArrayList<>();
+    private boolean takesAnyInvalid;
     private int items;
 
     /**
@@ -42,6 +43,11 @@ final class ParsedBatch<P extends ItemGroup> {
         openParts = new ArrayList<>(Collections.nCopies(shards, null));
     }
 
+    /** For a sender that would repeat a refused request for ever. */
+    void takeAnyNumberOfInvalid() {
+        takesAnyInvalid = true;
+    }
+
     ItemReader<P> reader() {
         return reader;
     }
@@ -53,12 +59,15 @@ final class ParsedBatch<P extends ItemGroup> {
         }
         if (fault == null) {
             reader.addTo(partFor(map.clickShardOfKey(reader.key()).index()), items);
-        } else if (invalid.size() == MAX_ITEMS) {
+        } else if (invalid.size() < MAX_ITEMS) {
+            invalid.add(ItemResult.invalid(items, fault));
+        } else if (takesAnyInvalid) {
+            // One text for all, so that such a result takes no more room than a duplicate's.
+            invalid.add(ItemResult.invalid(items, "one of over " + MAX_ITEMS));
+        } else {
             // Two bytes make an invalid item, and its result takes a hundred times that.
             throw Problem.tooLarge(
                     "over " + MAX_ITEMS + " items are invalid, so nothing was stored. Item " + items + ": " + fault);
-        } else {
-            invalid.add(ItemResult.invalid(items, fault));
         }
         items++;
     }

@@ -126,6 +126,45 @@ class GatewayTest {
     }
 
     @Test
+    void aShippersAnswerFitsInWhatFluentBitReadsAndStillTellsOfARejection() {
+        String body = (click("a") + "\n").repeat(5000) + "{}\n";
+
+        Answer answer = client.post("/v1/clicks?on_rejected=continue", body.getBytes(UTF_8), TYPE, NDJSON);
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.json().toString()).hasSizeLessThan(2000);
+        assertThat(answer.json().get("duplicate").asInt()).isEqualTo(4999);
+        assertThat(answer.json().get("results").findValuesAsString("index"))
+                .startsWith("1", "2")
+                .endsWith("5000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"{}", "not json"})
+    void noNumberOfBadLinesHoldsUpAShippersGoodOne(String bad) {
+        String body = (bad + "\n").repeat(20_000) + click("good");
+
+        Answer answer = client.post("/v1/clicks?on_rejected=continue", body.getBytes(UTF_8), TYPE, NDJSON);
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.json().toString()).hasSizeLessThan(2000);
+        assertThat(answer.json().get("rejected").asInt()).isEqualTo(20_000);
+        assertThat(cluster.attempts).map(Attempt::clickId).containsExactly("good");
+    }
+
+    @Test
+    void aShippersAnswerNamesEveryItemToSendAgain() {
+        cluster.on(
+                StoreAttempts.class,
+                (_, _) -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "why")));
+
+        assertThat(client.post("/v1/clicks?on_rejected=continue", clicks(500))
+                        .json()
+                        .get("results"))
+                .hasSize(500);
+    }
+
+    @Test
     void theFirstCopyWinsInARequestOfManyParts() {
         Stream<String> ids =
                 Stream.concat(idsOn(0, "c").limit(25_000), idsOn(0, "c").limit(1));
