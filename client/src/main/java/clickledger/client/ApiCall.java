@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * slow gets the whole timeout. One that is down, as its refused connections show, does not.
  */
 final class ApiCall extends Retried<Response> {
-    /** A read's first try may meet a connection that has died in silence. The later ones are given all the time. */
+    /** A first try may meet a paused node, or a connection that has died in silence. The later ones are given all the time. */
     private static final Duration FIRST_SILENCE = Duration.ofSeconds(20);
 
     private static final Pattern ADVERTISERS_PATH = Pattern.compile("/v1/advertisers/([0-9]{1,19})/");
@@ -55,7 +55,7 @@ final class ApiCall extends Retried<Response> {
     @Override
     CompletableFuture<Response> nextTry(Duration patience) {
         boolean isBrief =
-                request.isRead() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
+                request.repeatable() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
         Duration silence = isBrief || patience.compareTo(FIRST_SILENCE) < 0 ? FIRST_SILENCE : patience;
         ApiRequest next = silence.compareTo(request.timeout()) < 0 ? request.withTimeout(silence) : request;
         return request.isRead() && DASHBOARD_PATH.matcher(request.path()).lookingAt()

@@ -37,7 +37,7 @@ final class Delivery extends Retried<BatchResult> {
 
     /** The rejections that a try at another moment need not get. */
     private static final Set<String> PASSING_REJECTIONS =
-            Set.of("too_old", "in_future", "ambiguous", "too_many_waiting", "period_full");
+            Set.of("too_old", "in_future", "ambiguous", "too_many_waiting", "period_full", "too_large");
 
     private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable", "shut_out");
 
@@ -45,6 +45,9 @@ final class Delivery extends Retried<BatchResult> {
     private static final Duration QUICK_PART = Duration.ofSeconds(1);
 
     private static final int QUICK_PARTS_TO_GROW = 4;
+
+    /** No item needs this much for its own fields. A proxy that refuses a shorter one is at fault, and the item is not. */
+    private static final int LONG_ITEM_BYTES = 16 << 10;
 
     private static final Outcome HEDGED =
             new Outcome(Status.DUPLICATE, "hedged", "the client sent it twice, so it may repeat only itself");
@@ -66,6 +69,9 @@ final class Delivery extends Retried<BatchResult> {
 
     /** A 413 holds for the whole batch, but a 408 may come of a passing stall. */
     private int mostItemsAtOnce = Batch.MAX_ITEMS;
+
+    /** Once one has had a part in a 413, so that it neither shrinks nor spoils the others' parts. */
+    private boolean sendsLongItemsAlone;
 
     private int quickParts;
     private boolean isPartSettled;
@@ -91,7 +97,7 @@ final class Delivery extends Retried<BatchResult> {
     CompletableFuture<Response> nextTry(Duration patience) {
         requests++;
         sentNs = System.nanoTime();
-        sent = unconfirmed.length <= itemsAtOnce ? unconfirmed : nextPart();
+        sent = unconfirmed.length <= itemsAtOnce && !sendsLongItemsAlone ? unconfirmed : nextPart();
         ApiRequest request =
                 new ApiRequest("POST", batch.path, "application/x-ndjson", batch.bodyOf(sent), answerTimeout, true);
         race = nodes.sendBatch(request, way, cargo, patience);
@@ -182,11 +188,20 @@ final class Delivery extends Retried<BatchResult> {
                 .filter(position -> putOff.isEmpty() || !putOff.contains(batch.clickIdAt(position)))
                 .limit(itemsAtOnce)
                 .toArray();
-        if (part.length > 0) {
+        if (part.length == 0) {
+            putOff.clear();
+            return nextPart();
+        }
+        if (!sendsLongItemsAlone) {
             return part;
         }
-        putOff.clear();
-        return Arrays.copyOf(unconfirmed, itemsAtOnce);
+        return isLong(part[0])
+                ? new int[] {part[0]}
+                : Arrays.stream(part).takeWhile(position -> !isLong(position)).toArray();
+    }
+
+    private boolean isLong(int position) {
+        return batch.lengthOf(position) > LONG_ITEM_BYTES;
     }
 
     private void read(Response response) {
@@ -221,11 +236,11 @@ final class Delivery extends Retried<BatchResult> {
                         .forEach(position -> putOff.add(batch.clickIdAt(position)));
             }
         } else if ((status == 413 || status == 408) && sent.length > 1) {
-            itemsAtOnce = sent.length / 2;
-            if (status == 413) {
-                mostItemsAtOnce = itemsAtOnce;
-            }
+            shrinkPartsAfter(status);
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
+        } else if (status == 413 && isLong(sent[0])) {
+            String why = "the item has " + batch.lengthOf(sent[0]) + " bytes, and " + ApiException.explain(response);
+            setAll(sent, new Outcome(Status.REJECTED, "too_large", why));
         } else if (mayPass) {
             setAll(sent, new Outcome(Status.RETRY, "unknown", ApiException.explain(response)));
             if (status >= 500 && !saysNotStored(answer)) {
@@ -233,6 +248,17 @@ final class Delivery extends Retried<BatchResult> {
             }
         } else {
             throw status / 100 == 2 ? ApiException.notFromANode(response, "results") : ApiException.of(response);
+        }
+    }
+
+    private void shrinkPartsAfter(int status) {
+        if (status == 413 && Arrays.stream(sent).anyMatch(this::isLong)) {
+            sendsLongItemsAlone = true;
+            return;
+        }
+        itemsAtOnce = sent.length / 2;
+        if (status == 413) {
+            mostItemsAtOnce = itemsAtOnce;
         }
     }
 

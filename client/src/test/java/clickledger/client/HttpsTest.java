@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -61,6 +62,28 @@ class HttpsTest {
     @Test
     void trustsTheGivenAuthority() {
         try (ClickLedgerClient client = to("127.0.0.1").caFile(caFile).open()) {
+            assertThat(client.get("/v1/status").asInt()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void followsItsFileToANewAuthority(@TempDir Path directory) throws Exception {
+        Path file = new TestCertificate(directory, "2.5.29.17=" + subjectAlternativeNames()).caFile;
+        try (ClickLedgerClient client = to("127.0.0.1").caFile(file).open()) {
+            assertThatThrownBy(() -> client.get("/v1/status")).isInstanceOf(ApiException.class);
+
+            Files.write(file, Files.readAllBytes(caFile));
+
+            assertThat(client.get("/v1/status").asInt()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void keepsItsAuthorityWhileTheFileIsHalfWritten(@TempDir Path directory) throws Exception {
+        Path file = Files.copy(caFile, directory.resolve("ca.pem"));
+        try (ClickLedgerClient client = to("127.0.0.1").caFile(file).open()) {
+            Files.writeString(file, "-----BEGIN CERT");
+
             assertThat(client.get("/v1/status").asInt()).isEqualTo(7);
         }
     }

@@ -9,8 +9,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -29,6 +34,26 @@ class PatienceTest {
                         .onDelay(notices::add)
                         .open()) {
             assertThat(client.get("/v1/periods")).isEmpty();
+        }
+    }
+
+    /** Neither node is ready, so nothing but its silence tells against the one that is asked first. */
+    @Test
+    @Tag("slow")
+    void aRepeatableWriteLeavesAPausedNode() throws IOException {
+        CompletableFuture<Answer> resumed = new CompletableFuture<>();
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        Function<StubNode.Received, Answer> script =
+                _ -> isFirst.getAndSet(false) ? resumed.join() : new Answer(200, "{}");
+        try (StubNode one = new StubNode(script);
+                StubNode other = new StubNode(script);
+                ClickLedgerClient client = to(one.url(), other.url()).open()) {
+            one.health = () -> LATE;
+            other.health = () -> LATE;
+
+            assertThat(client.postRepeatable("/v1/clock/confirm", Map.of())).isEmpty();
+        } finally {
+            resumed.complete(LATE);
         }
     }
 

@@ -113,6 +113,41 @@ class ProxyAnswersTest {
     }
 
     @Test
+    void anItemThatIsTooLongForAProxyIsRejectedAloneAndShrinksNoPart() throws IOException {
+        List<List<String>> passed = new CopyOnWriteArrayList<>();
+        try (StubNode proxy = new StubNode(request -> {
+                    if (request.body().length() > 50_000) {
+                        return new Answer(413, "<html>Too Large");
+                    }
+                    passed.add(request.clickIds());
+                    return StubNode.ALL_ACCEPTED;
+                });
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+            int[] lengths = {1, 1, 60_000, 20_000, 1, 1, 1};
+            for (int id = 0; id < lengths.length; id++) {
+                byte[] json = ItemJson.of(new Click("c" + id, 17, 4211, CLICK.eventTime(), 1, "x".repeat(lengths[id])));
+                batch.addJson(json, 0, json.length);
+            }
+
+            List<Outcome> outcomes = client.send(batch.build()).join().outcomes();
+
+            assertThat(passed).containsExactly(List.of("c0", "c1"), List.of("c3"), List.of("c4", "c5", "c6"));
+            assertThat(outcomes).filteredOn(Outcome::confirmed).hasSize(6);
+            assertThat(outcomes.get(2).status()).isEqualTo(Status.REJECTED);
+            assertThat(outcomes.get(2).code()).isEqualTo("too_large");
+        }
+    }
+
+    @Test
+    void aProxyThatRefusesEverythingRejectsNoItem() throws IOException {
+        try (StubNode proxy = StubNode.answering(new Answer(413, "<html>Too Large"));
+                ClickLedgerClient client = ClickLedgerClient.to(proxy.url()).open()) {
+            assertThatThrownBy(client.send(clicks(2))::join).hasMessageContaining("413");
+        }
+    }
+
+    @Test
     void partsGrowAgainAfterASpellOf408() throws IOException {
         try (StubNode proxy = new StubNode(
                         _ -> requests.getAndIncrement() < 8 ? new Answer(408, "<html>Slow") : StubNode.ALL_ACCEPTED);

@@ -4,26 +4,19 @@ import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import clickledger.testkit.KnownIssue;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,7 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Open bugs of the commands and routes that take files and batches. Each test has ids of its own. */
 class SendingIssuesTest {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
-    private static final String CREDITS = "credit_id,advertiser_id,amount_micros,kind,reason\n";
 
     @TempDir
     static Path folder;
@@ -50,21 +42,6 @@ class SendingIssuesTest {
     @AfterAll
     static void stop() {
         cluster.close();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "what void says of the good rows")
-    void overlongIdsKeepNoOtherVoidFromBeingSent() throws IOException {
-        List<String> ids =
-                IntStream.range(0, 500).mapToObj(row -> "among-urls-" + row).toList();
-        cluster.store(
-                "/v1/clicks", ids.stream().map(id -> click(id, 1, 1, NOON, 1)).toList());
-        String rows =
-                ids.stream().map(id -> id + "\n" + id + "x".repeat(4000) + "\n").collect(joining());
-
-        Command sent = run("void", file("urls.csv", "click_id\n" + rows));
-
-        assertThat(sent.out()).as("what void says of the good rows").contains("500 accepted");
     }
 
     @Test
@@ -131,62 +108,6 @@ class SendingIssuesTest {
         assertThat(page.text().getBytes(UTF_8).length)
                 .as("the bytes of a page of long credits")
                 .isLessThan(2 * 500 * 800);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "credited 0.000000")
-    void creditsWhoseAnswerWasLostAreInTheReportedSum() throws IOException {
-        AtomicBoolean hasLostOne = new AtomicBoolean();
-
-        Command sent = behindAProxy(
-                (bytes, status) -> bytes > 0 && status == 200 && !hasLostOne.getAndSet(true) ? 502 : status,
-                "credits send --apply",
-                file("ticket.csv", CREDITS + "ticket,3,100000000,goodwill,outage\n"));
-
-        assertThat(sent.succeeded().out()).contains("credited 100.0");
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the request was refused (HTTP 413)")
-    void aRowThatIsTooLongForAProxyIsNamedByItsLine() throws IOException {
-        String row = JsonMapper.shared().writeValueAsString(click("x".repeat(1_100_000), 1, 1, NOON, 1));
-
-        Command imported = behindAProxy(
-                (bytes, status) -> bytes > 1 << 20 ? 413 : status, "import", file("long.ndjson", row + "\n"));
-
-        assertThat(imported.err()).contains("long.ndjson:1: ");
-    }
-
-    /** For a file of one row. The proxy chooses its status by the request's size in bytes and the node's status. */
-    private static Command behindAProxy(IntBinaryOperator statusOf, String words, String file) throws IOException {
-        HttpServer proxy = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                0,
-                "/",
-                exchange -> relay(exchange, statusOf));
-        proxy.start();
-        try {
-            return clickledger(
-                    words,
-                    file,
-                    "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
-                    "--token-file=" + file("admin.token", cluster.local().token()));
-        } finally {
-            proxy.stop(0);
-        }
-    }
-
-    private static void relay(HttpExchange exchange, IntBinaryOperator statusOf) throws IOException {
-        try (exchange) {
-            byte[] row = exchange.getRequestBody().readAllBytes();
-            Object body = row.length == 0 ? null : JsonMapper.shared().readTree(row);
-            Api.Answer answer = cluster.node(1)
-                    .send(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body)
-                    .join();
-            int status = statusOf.applyAsInt(row.length, answer.status());
-            exchange.sendResponseHeaders(status, 0);
-            exchange.getResponseBody().write((status == answer.status() ? answer.text() : "<html>").getBytes(UTF_8));
-        }
     }
 
     private static Api.Answer answered(Callable<Api.Answer> request) {

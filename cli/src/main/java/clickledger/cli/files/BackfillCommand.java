@@ -58,12 +58,13 @@ public final class BackfillCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    /** The cost is that of the accepted rows. Only a preview has {@code rules}. */
+    /** {@code costMicros} is of the accepted rows. After a lost answer, new clicks are among the duplicates. Only a preview has {@code rules}. */
     record Report(
             @JsonUnwrapped Upload.Summary summary,
             boolean applied,
             String currency,
             BigInteger costMicros,
+            BigInteger duplicateMicros,
             List<MatchedRule> rules) {}
 
     record MatchedRule(long ruleId, long clicks, BigInteger costMicros, boolean hasLimit) {
@@ -83,6 +84,7 @@ public final class BackfillCommand implements Callable<Integer> {
         private final List<Click> unmatched = new ArrayList<>();
         private final SortedMap<Long, MatchedRule> rules = new TreeMap<>();
         private BigInteger costMicros = BigInteger.ZERO;
+        private BigInteger duplicateMicros = BigInteger.ZERO;
         private @Nullable ClickLedgerClient started;
 
         @Override
@@ -98,12 +100,14 @@ public final class BackfillCommand implements Callable<Integer> {
         }
 
         @Override
-        public Outcome settle(Click click, Outcome outcome) {
+        public Outcome settle(Click click, Outcome answered) {
             boolean previews = !apply && started != null;
-            if (previews && outcome.confirmed() && above.repeatedBy(click)) {
-                return new Outcome(Outcome.Status.DUPLICATE, null, null);
-            }
-            if (outcome.status() == Outcome.Status.ACCEPTED) {
+            Outcome outcome = previews && answered.confirmed() && above.repeatedBy(click)
+                    ? new Outcome(Outcome.Status.DUPLICATE, null, null)
+                    : answered;
+            if (outcome.status() == Outcome.Status.DUPLICATE) {
+                duplicateMicros = duplicateMicros.add(BigInteger.valueOf(click.costMicros()));
+            } else if (outcome.status() == Outcome.Status.ACCEPTED) {
                 costMicros = costMicros.add(BigInteger.valueOf(click.costMicros()));
                 if (previews && unmatched.add(click) && unmatched.size() == CLICKS_A_QUESTION) {
                     matchRules();
@@ -131,8 +135,8 @@ public final class BackfillCommand implements Callable<Integer> {
             if (!unmatched.isEmpty()) {
                 matchRules();
             }
-            Report report =
-                    new Report(summary, apply, Wording.currency(client), costMicros, List.copyOf(rules.values()));
+            Report report = new Report(
+                    summary, apply, Wording.currency(client), costMicros, duplicateMicros, List.copyOf(rules.values()));
             out.report(report, _ -> print(report));
         }
     }
@@ -140,7 +144,15 @@ public final class BackfillCommand implements Callable<Integer> {
     private void print(Report report) {
         String counts = report.summary.text();
         output.line("%s", apply ? counts : counts.replace("accepted", "new").replace("unconfirmed", "unanswered"));
-        output.line("the new clicks cost %s %s", Wording.money(report.costMicros), report.currency);
+        if (apply && report.duplicateMicros.signum() > 0) {
+            output.line(
+                    "the new clicks cost %s %s, or up to %s if an answer was lost on the way, since new ones then count as duplicates",
+                    Wording.money(report.costMicros),
+                    report.currency,
+                    Wording.money(report.costMicros.add(report.duplicateMicros)));
+        } else {
+            output.line("the new clicks cost %s %s", Wording.money(report.costMicros), report.currency);
+        }
         for (MatchedRule rule : report.rules) {
             output.line(
                     "rule %d would void %s%,d of them, cost %s",

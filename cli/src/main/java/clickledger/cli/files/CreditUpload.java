@@ -40,6 +40,7 @@ public final class CreditUpload {
     /**
      * The figures are of the accepted rows, and only {@code duplicateMicros} of the others.
      *
+     * @param confirmed of the accepted rows and the duplicates, each id once. After a lost answer, new credits are duplicates
      * @param largest by its amount, whatever the sign
      */
     record Report(
@@ -50,7 +51,18 @@ public final class CreditUpload {
             BigInteger chargedMicros,
             BigInteger duplicateMicros,
             long advertisers,
-            @Nullable Credit largest) {}
+            @Nullable Credit largest,
+            Sums confirmed) {}
+
+    record Sums(BigInteger creditedMicros, BigInteger chargedMicros) {
+        static final Sums ZERO = new Sums(BigInteger.ZERO, BigInteger.ZERO);
+
+        Sums plus(Credit credit) {
+            return new Sums(
+                    creditedMicros.add(BigInteger.valueOf(Math.max(0, credit.amountMicros()))),
+                    chargedMicros.add(BigInteger.valueOf(Math.max(0, -credit.amountMicros()))));
+        }
+    }
 
     private static final Set<String> CREDIT_WORDS = Set.of("credit", "cr");
     private static final Set<String> CHARGE_WORDS = Set.of("charge", "debit", "dr");
@@ -64,9 +76,12 @@ public final class CreditUpload {
     /** The hashes of the ids that a preview has taken, and of their credits. The cluster sees a repeat only within one request. */
     private final Long2LongMap previewed = new Long2LongOpenHashMap();
 
+    /** Their hashes. */
+    private final LongSet confirmedIds = new LongOpenHashSet();
+
     private String currency = "";
-    private BigInteger creditedMicros = BigInteger.ZERO;
-    private BigInteger chargedMicros = BigInteger.ZERO;
+    private Sums accepted = Sums.ZERO;
+    private Sums confirmed = Sums.ZERO;
     private BigInteger duplicateMicros = BigInteger.ZERO;
     private @Nullable Credit largest;
 
@@ -133,6 +148,9 @@ public final class CreditUpload {
             } else if (outcome.status() == Outcome.Status.DUPLICATE) {
                 duplicateMicros = duplicateMicros.add(BigInteger.valueOf(credit.amountMicros()));
             }
+            if (outcome.confirmed() && confirmedIds.add(hash(credit.creditId()))) {
+                confirmed = confirmed.plus(credit);
+            }
             return outcome;
         }
 
@@ -143,16 +161,17 @@ public final class CreditUpload {
                             summary,
                             apply,
                             currency,
-                            creditedMicros,
-                            chargedMicros,
+                            accepted.creditedMicros,
+                            accepted.chargedMicros,
                             duplicateMicros,
                             advertisers.size(),
-                            largest),
+                            largest,
+                            confirmed),
                     _ -> print(summary, output));
         }
     }
 
-    private Outcome afterRowsAbove(Credit credit, Outcome accepted) {
+    private Outcome afterRowsAbove(Credit credit, Outcome answered) {
         long id = hash(credit.creditId());
         long content = hash(Arrays.asList(
                         credit.advertiserId(),
@@ -166,7 +185,7 @@ public final class CreditUpload {
                 .toString());
         if (!previewed.containsKey(id)) {
             previewed.put(id, content);
-            return accepted;
+            return answered;
         }
         return previewed.get(id) == content
                 ? new Outcome(Outcome.Status.DUPLICATE, null, null)
@@ -179,8 +198,7 @@ public final class CreditUpload {
     }
 
     private void count(Credit credit) {
-        creditedMicros = creditedMicros.add(BigInteger.valueOf(Math.max(0, credit.amountMicros())));
-        chargedMicros = chargedMicros.add(BigInteger.valueOf(Math.max(0, -credit.amountMicros())));
+        accepted = accepted.plus(credit);
         advertisers.add(credit.advertiserId());
         if (largest == null || Math.abs(credit.amountMicros()) > Math.abs(largest.amountMicros())) {
             largest = credit;
@@ -193,12 +211,19 @@ public final class CreditUpload {
                 apply
                         ? summary.text()
                         : summary.text().replace("accepted", "new").replace("unconfirmed", "unanswered"));
+        if (apply && !confirmed.equals(accepted)) {
+            output.line(
+                    "these rows have credited %s and charged %s %s in all, now or earlier, each credit_id once",
+                    Wording.money(confirmed.creditedMicros), Wording.money(confirmed.chargedMicros), currency);
+            output.line("a duplicate was entered earlier, or by this run if an answer was lost on the way");
+            return;
+        }
         output.line(
                 apply
                         ? "credited %s and charged %s %s, to %,d advertisers"
                         : "would credit %s and charge %s %s, to %,d advertisers",
-                Wording.money(creditedMicros),
-                Wording.money(chargedMicros),
+                Wording.money(accepted.creditedMicros),
+                Wording.money(accepted.chargedMicros),
                 currency,
                 advertisers.size());
         if (largest != null) {

@@ -4,6 +4,7 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
+import clickledger.core.model.ClickIds;
 import clickledger.server.http.ColumnNames;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.StrayField;
@@ -95,6 +96,11 @@ public final class VerdictFiles {
 
     VerdictRow read(InputRow row, Path file, Verdict.Action action) {
         String clickId = row.storedId("click_id");
+        // Rows share their look-ups, which ids of any length could make too large.
+        if (clickId.length() > ClickIds.MAX_LENGTH) {
+            throw new BadRow(
+                    "click_id has " + clickId.length() + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
+        }
         Instant eventTime = row.optionalTime("event_time");
         Long advertiserId = row.optionalWholeNumber("advertiser_id");
         String ownId = row.optionalText("verdict_id");

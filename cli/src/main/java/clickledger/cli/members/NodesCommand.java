@@ -3,7 +3,9 @@ package clickledger.cli.members;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.node.NodeAddress;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.NoAnswerException;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.machine.Elapsed;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "nodes", description = "List, add, drain, remove and replace nodes while the cluster serves.")
 public final class NodesCommand {
     private static final String ID = "The node's id.";
+    private static final int TRIES_OF_TRUST = 3;
 
     /** The options of every {@code nodes} command. */
     static final class Common {
@@ -205,12 +209,26 @@ public final class NodesCommand {
     private static JsonNode vouchFor(ClickLedgerClient client, int id) throws IOException {
         String path = NodeProgress.PATH + "/" + id + "/trust";
         long askedMs = Elapsed.nowMs();
-        JsonNode present = client.get(path);
+        JsonNode present = pastSilentNodes(() -> client.get(path));
         if (present.required("running_ms").asLong() <= Elapsed.nowMs() - askedMs) {
             throw new IOException(
                     "node " + id + " has only just started; if its disk is still no old copy, run this again");
         }
-        return client.post(path, Map.of("run", present.required("run").stringValue()));
+        Map<String, String> word = Map.of("run", present.required("run").stringValue());
+        return pastSilentNodes(() -> client.post(path, word));
+    }
+
+    /** With no quorum no node is ready, so the client can't tell a paused one beforehand. Each try takes the next. */
+    private static JsonNode pastSilentNodes(Supplier<JsonNode> request) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return request.get();
+            } catch (ApiException failure) {
+                if (tries == TRIES_OF_TRUST || !(failure.getCause() instanceof NoAnswerException)) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     private static void assign(ClickLedgerClient client, int id, String duty) {

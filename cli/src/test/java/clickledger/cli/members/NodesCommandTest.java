@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodesCommandTest {
     private final List<String> posts = new CopyOnWriteArrayList<>();
+
+    private volatile boolean ignoresTheFirstWord;
 
     @TempDir
     Path folder;
@@ -33,15 +36,26 @@ class NodesCommandTest {
         assertThat(posts).isEmpty();
     }
 
-    /** The first word gets 503. Gives the exit code. */
+    @Test
+    @Tag("slow")
+    void aWordThatMeetsSilenceIsRepeatedForTheSameRun() throws IOException {
+        ignoresTheFirstWord = true;
+        assertThat(trustANodeThatHasRunFor(3_600_000)).isZero();
+        assertThat(posts).containsExactly("{\"run\":\"a1\"}", "{\"run\":\"a1\"}");
+    }
+
+    /** The first word gets 503, or no answer. Gives the exit code. */
     private int trustANodeThatHasRunFor(long runningMs) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
+            boolean isPost = exchange.getRequestMethod().equals("POST");
+            if (isPost) {
+                posts.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            }
+            if (isPost && posts.size() == 1 && ignoresTheFirstWord) {
+                return;
+            }
             try (exchange) {
-                boolean isPost = exchange.getRequestMethod().equals("POST");
-                if (isPost) {
-                    posts.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-                }
                 exchange.sendResponseHeaders(isPost && posts.size() == 1 ? 503 : 200, 0);
                 String answer = "{\"shards\": [], \"run\": \"a1\", \"running_ms\": " + runningMs + "}";
                 exchange.getResponseBody().write(answer.getBytes(UTF_8));

@@ -4,9 +4,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -21,21 +25,53 @@ import org.jspecify.annotations.Nullable;
 final class Tls {
     private static final int DNS_NAME = 2;
 
-    private final SslContext context;
+    private final @Nullable Path caFile;
+
+    // Guarded by this.
+    private byte[] authorities = new byte[0];
+    private SslContext context;
 
     /** Without a file, it trusts the JVM's authorities. */
     Tls(@Nullable Path caFile) {
+        this.caFile = caFile;
         try {
-            SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-            context = (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
-        } catch (SSLException | IllegalArgumentException e) {
+            if (caFile != null) {
+                authorities = Files.readAllBytes(caFile);
+            }
+            context = caFile == null ? newBuilder().build() : trusting(authorities);
+        } catch (IOException | IllegalArgumentException e) {
             throw new IllegalArgumentException("cannot read CA certificates from " + caFile, e);
         }
     }
 
+    private static SslContextBuilder newBuilder() {
+        return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    private static SslContext trusting(byte[] pem) throws SSLException {
+        return newBuilder().trustManager(new ByteArrayInputStream(pem)).build();
+    }
+
+    /** A sender outlives a change of the cluster's authority, so each new connection goes by what the file has now. */
+    private synchronized SslContext currentContext() {
+        if (caFile == null) {
+            return context;
+        }
+        try {
+            byte[] now = Files.readAllBytes(caFile);
+            if (!Arrays.equals(now, authorities)) {
+                context = trusting(now);
+                authorities = now;
+            }
+        } catch (IOException | IllegalArgumentException unreadable) {
+            // It may be half written, or have been a temporary file. Its last sound content still holds.
+        }
+        return context;
+    }
+
     /** After its handshake, {@link #verifyName} must pass before anything is sent. */
     SslHandler newHandler(ByteBufAllocator allocator, BaseUrl url) {
-        SslHandler handler = context.newHandler(allocator, url.host(), url.port());
+        SslHandler handler = currentContext().newHandler(allocator, url.host(), url.port());
         if (!jdkChecks(url.host())) {
             SSLParameters parameters = handler.engine().getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("");
