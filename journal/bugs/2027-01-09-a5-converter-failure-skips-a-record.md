@@ -1,11 +1,15 @@
-# Kafka Connect can skip a record that fails in a converter (open)
+# Kafka Connect could skip a record that failed in a converter
 
 A5. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
-**How it shows.** With `errors.tolerance=all`, a record fails in a converter or transform, and its dead letter can't be written. Its offset is committed all the same. The review did not run it.
+**How it showed.** With `errors.tolerance=all`, a record fails in a converter or transform, and its dead letter can't be written. Its offset is committed all the same. The review did not run it.
 
 **Cause.** Connect writes that dead letter itself, and doesn't wait for it. The sink never sees the record.
 
-**Suggested fix,** not tried. Have `SinkSettings` refuse that tolerance beside a transform, or a converter that can fail.
+**Fix.** `SinkSettings` refuses `errors.tolerance=all` beside a transform, or unless the connector names a converter that can't fail for keys, values and headers. Kafka 4.4's `RetryWithToleranceOperator.execute`
+does drop the write's future. The loss itself was not run.
 
-**Test.** `DeadLettersTest.aTransformIsRefusedWhereItsFailureCouldSkipARecord` demands that refusal. It does not show the loss.
+**What remains.** With only that refusal, an Avro topic could never get past one `too_old` click. So `clickledger.allow.skipped.records=true` accepts the risk by name, and such a connector can still lose a record.
+Two ways to close that were not built. A gap in the offsets proves nothing, since transactions and compaction leave gaps too. Reading Connect's count of skipped records over JMX would stop the task at every bad record, and rests on the worker's metrics being on.
+
+**Test.** `ClickLedgerSinkTaskTest.aWrongSettingIsNamedAndTheTokenIsNot`, and `RealKafkaTest` on a real worker.

@@ -1,4 +1,4 @@
-# After a lost answer, `credits send` says that it credited nothing (open)
+# After a lost answer, `credits send` said that it had credited nothing
 
 **Found by** the independent check of clients behind proxies, made by a model.
 
@@ -14,9 +14,7 @@ By the code, "the new clicks cost" of `backfill --apply` errs likewise.
 
 **Cause.** `Delivery` knows that the first try is in doubt, but `despiteEarlierTry` marks only rejections. `CreditUpload.Rows.settle` and `BackfillCommand.Rows.settle` add up only `ACCEPTED` rows.
 
-**Suggested fix.** With `--apply`, lead with the sum of all confirmed rows, each id once, as what the file has entered now or earlier. That also holds when a proxy or a node did the repeating.
-A duplicate that follows a try in doubt could also get a code, as a hedged one does, so that the report can say that it may be new.
+**Fix.** Nobody can tell which duplicates are new, since a node or a proxy may have done the repeating. So when `--apply` meets credits that were there already, it reports what all the rows have entered, now or earlier, each id once.
+The JSON has those sums in `confirmed`, and its older fields keep their meaning. A backfill's duplicate may have another cost than its click, so `backfill --apply` gives a range.
 
-**Script.** `system-tests/src/test/resources/known-issues/connectors/lost_answer_credits_nothing.py`.
-
-**Expected to fail:** `SendingIssuesTest.creditsWhoseAnswerWasLostAreInTheReportedSum`.
+**Tests.** `RoughSendingTest.creditsWhoseAnswerWasLostAreInTheReportedSum` and `aBackfillsDuplicatesAreInTheMostThatItMayHaveCost`. The check's script passes.

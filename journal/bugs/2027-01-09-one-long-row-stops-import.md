@@ -1,4 +1,4 @@
-# One row that is too long for a proxy stops `import` (open)
+# One row that was too long for a proxy stopped `import`
 
 **Found by** the independent check of clients behind proxies, made by a model.
 
@@ -13,9 +13,9 @@ By the code, a Kafka task fails on such a record and again after each restart, w
 **Cause.** [The earlier fix](2027-01-07-batch-too-large-for-a-proxy.md) halves a batch after a 413, and left this case. `Delivery.read` throws once a single item gets 413.
 `Batcher.settle` then fails every future of the batch, also those of parts that were confirmed, and `Upload.run` ends at the first.
 
-**Suggested fix.** Give that item `REJECTED` with `invalid` and its size, go on with the others, and let `mostItemsAtOnce` grow again, or the rest goes one item a request.
-Keep failing if the item is small enough to be valid, so that a proxy which refuses everything can't turn a topic into dead letters.
+**Fix.** Once a part with an item of over 16 KiB gets 413, such items go alone, in their order. One that is refused even then is `REJECTED` as `too_large`, so `import` names its line and the sink makes a dead letter.
+A shorter item's 413 still fails the batch, so that a proxy which refuses everything can't turn a topic into dead letters.
 
-**Script.** `system-tests/src/test/resources/known-issues/connectors/one_long_row_stops_import.py`.
+Halving until the item is alone, and then growing again, was not built: it takes a dozen refused requests, each with a pause, for every long row.
 
-**Expected to fail:** `SendingIssuesTest.aRowThatIsTooLongForAProxyIsNamedByItsLine`.
+**Tests.** `ProxyAnswersTest.anItemThatIsTooLongForAProxyIsRejectedAloneAndShrinksNoPart` and `aProxyThatRefusesEverythingRejectsNoItem`, and `RoughSendingTest.aRowThatIsTooLongForAProxyIsNamedByItsLine`. The check's script passes through nginx.
