@@ -98,6 +98,12 @@ class Kafka:
             connector.class=clickledger.kafka.ClickLedgerSink
             consumer.override.max.poll.records=10000
             consumer.override.isolation.level=read_committed
+            consumer.override.enable.auto.commit=false
+            consumer.override.auto.offset.reset=earliest
+            producer.override.acks=all
+            key.converter=ByteArrayConverter
+            value.converter=ByteArrayConverter
+            header.converter=ByteArrayConverter
             errors.tolerance=all
             errors.deadletterqueue.topic.name=rejected
             errors.deadletterqueue.topic.replication.factor=1

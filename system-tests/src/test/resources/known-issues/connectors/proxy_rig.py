@@ -127,17 +127,6 @@ def proxy(*words: object, port: int = PROXY_PORT) -> Iterator[None]:
             process.kill()
 
 
-def nginx(root: Path, limits: str = "") -> contextlib.AbstractContextManager[None]:
-    """A proxy for node 1."""
-    folders = " ".join(f"{use}_temp_path {use};" for use in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    (root / "nginx.conf").write_text(f"""daemon off; master_process off; pid nginx.pid; events {{}}
-http {{
-  access_log off; {folders} {limits}
-  server {{ listen 127.0.0.1:{PROXY_PORT}; location / {{ proxy_pass http://127.0.0.1:{PORT}; }} }}
-}}""")
-    return proxy("nginx", "-p", root, "-e", "stderr", "-c", "nginx.conf")
-
-
 def conclude(check: Callable[[], str | None]) -> NoReturn:
     """Exits with 1 if the check names a bug, with 0 if not, and with 2 if it could not be made."""
     try:
