@@ -1,4 +1,4 @@
-# Expired keys still end a restore, if it asks for a size first
+# Expired keys still ended a restore, if it asked for a size first
 
 **Found by** the independent check of the fixes for money and backups, made by a model. It is a part of K116 that d6034383 left.
 
@@ -9,8 +9,4 @@ If only GETs are refused, it waits and succeeds. The proxy plays the store's ans
 
 **Cause.** `S3BlobStore.isRefusal` looks for the code `ExpiredToken`, which is in the answer's body. An answer to HEAD has no body, and `BlobStore.download` begins each file with a HEAD.
 
-**Suggested fix.** After a 400 or 403 with no code, ask for the object's first byte with a GET, and judge that answer. Until then, renew the keys in their file before they expire.
-
-**Script.** `system-tests/src/test/resources/known-issues/promises/expired_keys_end_restore.py`.
-
-**Fix, made since.** A restore waits out any 400. `S3FaultsTest.itWaitsOutThrottlingAndExpiredKeysButNoRefusal` holds that.
+**Fix.** A restore waits out any 400. `S3FaultsTest.itWaitsOutThrottlingAndExpiredKeysButNoRefusal` holds that. The check's script was run again on a real node and MinIO, and passed, as did its control.

@@ -15,4 +15,4 @@ pins its snapshot had the same mistake, and is now taken of checked bytes.
 
 **Limit.** A store that gives three wrong answers in a row still has a restore go on without a sealed day's file. The restore names it, and the backup keeps it.
 
-**Tests.** `BucketAnswersTest.aSnapshotThatIsMisreadAllThroughOnePruningStays` and `BackedUpFilesTest.aRestoreAsksAgainForWhatSeemsDamagedOrMissing`. `SimulatedBucket` now flips bits of small objects too.
+**Tests.** `BucketAnswersTest.aSnapshotThatIsMisreadAllThroughOnePruningStays` and `BackedUpFilesTest.aRestoreAsksAgainForWhatSeemsDamagedOrMissing`. `BucketAnswersTest.aRestoreReadsAgainTheSnapshotAndEachFileThatItChecks` covers the snapshot itself and `Restore.check`. `SimulatedBucket` now flips bits of small objects too.

@@ -1,4 +1,4 @@
-# One fault of a bucket ended a restore or a backup (partly open)
+# One fault of a bucket ended a restore or a backup
 
 K116. The independent check of outside programs found it, on 0.4.0.
 
@@ -16,8 +16,6 @@ A restore waits only once the bucket has answered, so a mistyped address still f
 
 **Not chosen.** The check suggested accepting an object of the right size after `NoSuchUpload`. But an upload may be replacing a damaged object of that very size.
 
-**Open.** A restore that is stopped all the same begins from nothing when it is run again. That belongs with K117, which needs a second restore to know what the first has left.
+A restore that was stopped all the same began from nothing when it was run again. It now [keeps what is sound](2027-01-09-k117-second-restore-trips-over-the-first.md).
 
-**Tests.** `S3FaultsTest` runs the real client against scripted answers.
-
-**Expected to fail:** `RestoreIssuesTest.aSecondRestoreKeepsTheSoundFilesOfOneThatWasStopped`.
+**Tests.** `S3FaultsTest` runs the real client against scripted answers. `SecondRestoreTest` has the second run.

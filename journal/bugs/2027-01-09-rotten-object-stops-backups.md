@@ -1,4 +1,4 @@
-# A file that the store knows to be damaged is never copied again
+# A file that the store knows to be damaged was never copied again
 
 **Found by** the independent check of the fixes for money and backups, made by a model. 580ab90c caused it.
 
@@ -11,8 +11,4 @@ By the code, a plain or continuous backup fails in the same way once its share o
 **Cause.** `BackedUpFiles.has` now throws after three failed reads, so `ShardBackup` never gets to `download`. A store that checks its own data reports damage
 as an error, and not as wrong bytes.
 
-**Suggested fix.** Copy the file again first. Then fail the backup if the answer was a refusal (4xx), which other files probably share, or if the new copy can't be read either.
-
-**Script.** `system-tests/src/test/resources/known-issues/promises/rotten_object_stops_backups.py`.
-
-**Fix, made since.** Only a 403 fails the backup. `BackedUpFilesTest.anObjectOnWhichTheStoreFailsIsToBeCopiedAgain` holds that.
+**Fix.** Only a 403 fails the backup. `BackedUpFilesTest.anObjectOnWhichTheStoreFailsIsToBeCopiedAgain` holds that. The check's script was run again on a real node and MinIO: `backup --recheck` copied the one file again, and the restore succeeded. Its control passed too.

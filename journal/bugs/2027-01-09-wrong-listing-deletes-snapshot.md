@@ -1,4 +1,4 @@
-# One wrong listing of a bucket deletes a sound snapshot (open)
+# One wrong listing of a bucket deleted a sound snapshot
 
 **Found by** the independent check of the upgrade and the runbooks. The fix for K113 brought it: 0.4.0 keeps the snapshot under the same fault.
 
@@ -12,6 +12,8 @@ With no flip, all three were.
 **Cause.** `BackupFolder.prune` writes the object `kept` from one listing. `KeptNumbers.wasFreed` takes each lower number that is absent from it for one that was pruned, so the next pruning drops that snapshot unread.
 By the code, a day's last snapshot and the last before a leap go the same way.
 
-**Suggested fix,** not tried. Let a number leave `kept` only if this pruning has dropped it, or a direct question for its object finds none.
+**Fix.** A pruning lists the snapshots twice, and goes by all that either listing names.
 
-**Test.** `known-issues/operator/wrong_listing_deletes_snapshot.py`, in the resources of the system tests.
+**Not chosen.** To ask for each number that is about to leave `kept`. That misses a snapshot which is newer than `kept`, whose files the same pruning could delete.
+
+**Test.** `BucketAnswersTest.aSnapshotThatOneListingMissesStays`.

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatException;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupAudit;
 import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +51,59 @@ class BucketAnswersTest {
 
         assertThat(folder.snapshots()).containsExactly("000001", "000002");
         assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @Test
+    void aRestoreReadsAgainTheSnapshotAndEachFileThatItChecks() throws IOException {
+        backUp(3);
+        Set<String> misread = new TreeSet<>();
+        fault = (method, key, sound) -> {
+            byte[] content = method.matches("get|download") ? disk.peek(key.toString()) : null;
+            if (content == null || !misread.add(key.toString())) {
+                return sound.call();
+            }
+            bucket.put(key.toString(), flipped(key).orElseThrow());
+            try {
+                return sound.call();
+            } catch (InvocationTargetException e) {
+                throw (Exception) e.getCause();
+            } finally {
+                bucket.put(key.toString(), content);
+            }
+        };
+
+        Restore restore = Restore.of(folder, null, Map.of("offload.url", "unused"));
+        restore.check(restore.snapshot().shardMap().allShards());
+
+        assertThat(misread).contains("000001.snapshot").anyMatch(key -> key.endsWith(".parquet"));
+    }
+
+    @Test
+    void aSnapshotThatOneListingMissesStays() throws IOException {
+        backUp(9);
+        Fault missingOnce = (method, key, sound) -> {
+            if (!method.equals("list") || !key.equals("")) {
+                return sound.call();
+            }
+            fault = NONE;
+            return bucket.list("").stream()
+                    .filter(name -> !name.equals("000001.snapshot"))
+                    .toList();
+        };
+        fault = (method, key, sound) -> {
+            if (method.equals("put") && key.equals("history")) {
+                fault = missingOnce;
+            }
+            return sound.call();
+        };
+
+        backUp(9);
+        backUp(9);
+
+        assertThat(fault).isSameAs(NONE);
+        assertThat(folder.snapshots())
+                .as("the snapshots after one wrong listing")
+                .containsExactly("000001", "000002", "000003");
     }
 
     @Test

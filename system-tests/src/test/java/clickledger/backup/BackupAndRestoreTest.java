@@ -366,8 +366,23 @@ class BackupAndRestoreTest {
         // A checkpoint lists the first, which names the second.
         for (String name : List.of("manifest-" + SEALED_DAY, "attempts-click-0-0000000000")) {
             assertDamageChangesNothing(out, name, backups, "--dir", out, "--port", port);
-            assertDamageChangesNothing(out, name, backups, "--config", out.resolve("node-1/config"));
         }
+
+        Path data = out.resolve("data");
+        clickledger("restore --from", backups, "--config", initAnotherCluster(out.resolve("first"), data))
+                .succeeded();
+        for (String name : List.of("manifest-" + SEALED_DAY, "attempts-click-0-0000000000")) {
+            // It would keep a sound copy of that very file.
+            Files.delete(fileIn(data.resolve("click-0"), name));
+            Path config = initAnotherCluster(out.resolve(name), data);
+            assertDamageChangesNothing(data, name, backups, "--config", config);
+        }
+    }
+
+    private static Path initAnotherCluster(Path out, Path data) {
+        clickledger("init --node 127.0.0.1 --set=data.dir=" + data + " --from-backup", backups, "--out", out)
+                .succeeded();
+        return out.resolve("node-1");
     }
 
     private static void assertDamageChangesNothing(Path out, String name, Object... arguments) throws IOException {
@@ -387,8 +402,13 @@ class BackupAndRestoreTest {
     }
 
     private static Path backedUp(String name) throws IOException {
-        try (Stream<Path> files = Files.walk(backups)) {
-            return files.filter(each -> each.toString().contains(name))
+        return fileIn(backups, name);
+    }
+
+    private static Path fileIn(Path directory, String name) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(each ->
+                            each.toString().contains(name) && !each.toString().contains("/.work/"))
                     .findAny()
                     .orElseThrow();
         }

@@ -10,7 +10,6 @@ import clickledger.cli.local.LocalCluster;
 import clickledger.contract.ManualCluster;
 import clickledger.recount.Database;
 import clickledger.recount.Limits;
-import clickledger.recount.Scratch;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
@@ -18,7 +17,6 @@ import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,11 +28,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of restores and exports. A lone node was backed up before and after it grew, and its day was exported. */
+/** Open bugs of restores and exports. A lone node was backed up before it grew, and its day was exported. */
 class RestoreIssuesTest {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
     private static final String BEFORE_THE_GROWTH = "000001";
-    private static final String AFTER_THE_GROWTH = "000002";
 
     @TempDir
     static Path old;
@@ -56,65 +53,10 @@ class RestoreIssuesTest {
                     cluster,
                     IntStream.range(0, 50).mapToObj(id -> "other-" + id).toList(),
                     1);
-            clickledger("backup --dir", directory, "--out", backup()).succeeded();
             cluster.setClock(NOON.plus(Duration.ofDays(1)));
             cluster.awaitSeal("2027-01-05");
             clickledger("export --period 2027-01-05 --dir", directory, "--out", old.resolve("export"))
                     .succeeded();
-        }
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the checkpoint of a shard that the snapshot lacks")
-    void aSecondRestoreRemovesTheFirstOnesLaterShards() throws IOException {
-        Path checkpoint = restore(init(AFTER_THE_GROWTH)).resolve("click-1/checkpoint");
-        assertThat(checkpoint).exists();
-
-        restore(init(BEFORE_THE_GROWTH));
-
-        assertThat(checkpoint)
-                .as("the checkpoint of a shard that the snapshot lacks")
-                .doesNotExist();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "when the sound file was written")
-    void aSecondRestoreKeepsTheSoundFilesOfOneThatWasStopped() throws IOException {
-        Path config = init(BEFORE_THE_GROWTH);
-        Path data = restore(config);
-        Files.delete(data.resolve("click-0/checkpoint"));
-        Path sound = Files.setLastModifiedTime(clickFile(data, "attempts-"), FileTime.fromMillis(0));
-
-        restore(config);
-
-        assertThat(Files.getLastModifiedTime(sound).toMillis())
-                .as("when the sound file was written")
-                .isZero();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "holds a cluster already")
-    void aRehearsalWithOffloadedDaysCanBeRepeated() throws IOException {
-        rehearse();
-        // A restore writes a file of this name if its snapshot has offloaded days.
-        Files.createFile(rehearse().node(1).dataDir().resolve("offloaded"));
-
-        assertThat(rehearse().nodes()).hasSize(1);
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the exit code of found")
-    void aRestoreThatNeverEndedIsNotFounded() throws IOException {
-        LocalCluster local = rehearse();
-        Scratch.delete(local.node(1).dataDir().resolve("control-0"));
-        try {
-            local.start(QuickStart.NODE);
-
-            assertThat(Command.run(local.directory(), "found", "--wait=3m").exitCode())
-                    .as("the exit code of found")
-                    .isNotZero();
-        } finally {
-            local.kill();
         }
     }
 
@@ -167,24 +109,6 @@ class RestoreIssuesTest {
 
     private static Path backup() {
         return old.resolve("backup");
-    }
-
-    /** Gives the configuration of a node that is never started. All share one data folder. */
-    private Path init(String snapshot) {
-        Path out = folder.resolve(snapshot);
-        clickledger(
-                        "init --node 127.0.0.1 --snapshot " + snapshot + " --from-backup",
-                        backup(),
-                        "--out",
-                        out,
-                        "--set=data.dir=" + folder.resolve("data"))
-                .succeeded();
-        return out.resolve("node-1");
-    }
-
-    private Path restore(Path config) {
-        clickledger("restore --from", backup(), "--config", config).succeeded();
-        return folder.resolve("data");
     }
 
     private LocalCluster rehearse() throws IOException {

@@ -6,6 +6,7 @@ import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.files.cold.ColdLabel;
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.server.admin.auth.Secrets;
@@ -25,8 +26,8 @@ final class EarlierAttempt {
     /** A launch that failed before the node took its lock leaves these. */
     private static final String LAUNCH = "|pid|node\\.log";
 
-    private static final String DATA = "|data(/(data\\.lock|probe\\d+\\.tmp|disk\\.label"
-            + "|(click|ledger|control)-\\d+(/(files|checkpoint))?)(\\.draft)?)?";
+    private static final String DATA = "|data(/(data\\.lock|probe\\d+\\.tmp|" + Pattern.quote(DiskLabel.FILE) + "|"
+            + OffloadTier.FILE + "|(click|ledger|control)-\\d+(/" + DiskLabel.RESTORED_ENTRY + ")?)(\\.draft)?)?";
 
     private static final Pattern WITHOUT_DATA = Pattern.compile(CONFIG + LAUNCH);
     private static final Pattern WITH_DATA = Pattern.compile(CONFIG + LAUNCH + DATA);
@@ -80,7 +81,7 @@ final class EarlierAttempt {
         return config.definition().origin() != null
                 && !ColdLabel.isIn(cold)
                 && holdsOnly(node, WITH_DATA, path -> cold.startsWith(path) || path.startsWith(cold))
-                && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()));
+                && !DiskLabel.hasServed(new LocalDisk(config.dataDir()));
     }
 
     private static boolean holdsOnly(LocalNode node, Pattern names, Predicate<Path> others) throws IOException {

@@ -146,13 +146,19 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         NewCluster founding = LocalCluster.plan(port, new LocalCluster.Shape(nodes, null, settings))
                 .continuing(restore);
-        if (LocalCluster.exists(directory)) {
-            restore.check(restore.snapshot().shardMap().allShards());
+        boolean resumes = LocalCluster.isHalfRestored(directory)
+                && LocalCluster.exists(directory)
+                && LocalCluster.open(directory).isAsPlanned(port, founding);
+        if (!resumes) {
+            if (LocalCluster.exists(directory)) {
+                restore.check(restore.snapshot().shardMap().allShards());
+            }
+            Durable.createDirectories(directory);
+            Durable.replace(directory.resolve(LocalCluster.RESTORE_MARK), new byte[0]);
+            EarlierAttempt.discard(directory, output);
+            LocalCluster.write(directory, port, founding);
         }
-        Durable.createDirectories(directory);
-        Durable.replace(directory.resolve(LocalCluster.RESTORE_MARK), new byte[0]);
-        EarlierAttempt.discard(directory, output);
-        for (LocalNode node : LocalCluster.write(directory, port, founding).nodes()) {
+        for (LocalNode node : LocalCluster.open(directory).nodes()) {
             restore.seed(NodeConfig.read(node.configDir()), null, lost);
         }
         new LocalDisk(directory).delete(LocalCluster.RESTORE_MARK);

@@ -2,10 +2,12 @@ package clickledger.cli.local;
 
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NewCluster;
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -144,6 +147,25 @@ public final class LocalCluster {
             founding.writeAdminToken(directory);
         }
         return new LocalCluster(directory);
+    }
+
+    /** Whether {@link #write} would give it again, but for its identity. */
+    public boolean isAsPlanned(int port, NewCluster founding) throws IOException {
+        ClusterDefinition planned = founding.definition();
+        List<LocalNode> nodes = nodes();
+        for (LocalNode node : nodes) {
+            NodeConfig config = node.config();
+            ClusterDefinition found = config.definition();
+            Settings settings =
+                    NodeConfig.settingsOf(node.id(), defaults(port, node.id(), nodes.size()), founding.nodeSettings());
+            if (!Objects.equals(found.origin(), planned.origin())
+                    || !found.founders().equals(planned.founders())
+                    || !found.settings().equals(planned.settings())
+                    || !config.settings().texts(Setting.OF_NODE).equals(settings.texts(Setting.OF_NODE))) {
+                return false;
+            }
+        }
+        return nodes.size() == planned.founders().size();
     }
 
     public Path directory() {

@@ -43,6 +43,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
     private static final String ASKED_SUFFIX = ".asked";
     private static final String DROPPED_SUFFIX = ".dropped";
     private static final String HISTORY = "history";
+    private static final Comparator<String> BY_NUMBER = Comparator.comparing(BigInteger::new);
     static final String LOCK = "lock";
     static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     /** The root of a new disk has {@code lost+found}. */
@@ -106,7 +107,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         return store.list("").stream()
                 .filter(name -> name.matches("\\d{6,}\\" + SUFFIX))
                 .map(name -> name.replace(SUFFIX, ""))
-                .sorted(Comparator.comparing(BigInteger::new))
+                .sorted(BY_NUMBER)
                 .toList();
     }
 
@@ -250,7 +251,10 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
      * the newest is sound, and the damaged ones were {@code suspects} before the backup already.
      */
     void prune(int keep, Set<String> suspects, Consumer<String> progress) throws IOException {
-        List<String> newestFirst = snapshots().reversed();
+        Set<String> listed = new HashSet<>(snapshots());
+        // One listing may miss a snapshot, whose files would then go.
+        listed.addAll(snapshots());
+        List<String> newestFirst = listed.stream().sorted(BY_NUMBER.reversed()).toList();
         long newest = newestFirst.isEmpty() ? 0 : Long.parseLong(newestFirst.getFirst());
         List<Pruning.Taken> later = new ArrayList<>();
         Map<ShardId, Set<FileRef>> kept = new LinkedHashMap<>();

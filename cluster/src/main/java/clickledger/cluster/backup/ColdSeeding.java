@@ -15,7 +15,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileOwnerAttributeView;
@@ -59,21 +58,6 @@ final class ColdSeeding implements Restore.Placing, AutoCloseable {
                 : oldLedgerFiles.getOrDefault(shard, Set.of()).contains(file);
         if (isOld) {
             folderOf(shard).take(seeding.filesFolder(shard).resolve(file.name()), file);
-        }
-    }
-
-    /** Once all files are placed, a link that leads elsewhere is an abandoned restore's. The node would wait for its disk. */
-    void dropEarlierLinks() throws IOException {
-        for (ShardId shard : config.spec().initialMap().allShards()) {
-            if (Files.isDirectory(seeding.filesFolder(shard))) {
-                try (DirectoryStream<Path> files = Files.newDirectoryStream(seeding.filesFolder(shard))) {
-                    for (Path file : files) {
-                        if (ColdFolder.isElsewhere(file, config.coldDir().resolve(shard.toString()))) {
-                            Files.delete(file);
-                        }
-                    }
-                }
-            }
         }
     }
 

@@ -37,6 +37,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -154,10 +155,20 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                         snapshot.spec().manualClock() ? null : snapshot.completeThroughMs()));
     }
 
-    /** Reads these shards' files through, and throws if one is damaged. A restore that this one replaces may be their only sound copy. */
+    /**
+     * Reads the shards' files through, and throws if one is damaged. A restore that this one replaces may be the only sound copy of
+     * their content.
+     */
     public void check(List<ShardId> shards) throws IOException {
+        check(shards, null);
+    }
+
+    /** @param kept a data folder whose sound files will be kept, and so need not be read from the backup */
+    private void check(List<ShardId> shards, @Nullable Disk kept) throws IOException {
         try {
-            readThrough(shards);
+            for (ShardId shard : shards) {
+                readThrough(shard, kept == null ? Optional.empty() : Optional.of(new EarlierFiles(kept, shard)));
+            }
         } catch (DamagedFileException | UnreadableException e) {
             requireKept();
             throw new IOException(
@@ -171,23 +182,29 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         return ControlSnapshot.offloaded(snapshot.of(ShardId.CONTROL));
     }
 
-    private void readThrough(List<ShardId> shards) throws IOException {
+    private void readThrough(ShardId shard, Optional<EarlierFiles> kept) throws IOException {
         Offloaded offloaded = offloaded();
-        for (ShardId shard : shards) {
-            BackedUpFiles backedUp = folder.files(shard);
-            for (FileRef listed : snapshot.of(shard).files()) {
-                if (!new NamedFile(listed, listed).isIn(offloaded, shard)) {
-                    backedUp.check(listed);
-                }
-                for (FileRef named : offloaded.covers(shard, listed) ? List.<FileRef>of() : backedUp.namedBy(listed)) {
-                    backedUp.check(named);
+        BackedUpFiles backedUp = folder.files(shard);
+        for (FileRef listed : snapshot.of(shard).files()) {
+            List<FileRef> needed = new ArrayList<>();
+            if (!new NamedFile(listed, listed).isIn(offloaded, shard)) {
+                needed.add(listed);
+            }
+            if (CheckpointPart.isPart(listed) && !offloaded.covers(shard, listed)) {
+                Optional<List<FileRef>> named = kept.isPresent() ? kept.get().namedBy(listed) : Optional.empty();
+                needed.addAll(named.isPresent() ? named.get() : backedUp.namedBy(listed));
+            }
+            for (FileRef file : needed) {
+                if (kept.filter(earlier -> earlier.has(file)).isEmpty()) {
+                    backedUp.check(file);
                 }
             }
         }
     }
 
     /**
-     * Copies and checks the files of the node's shards. It can be run again until the node has started.
+     * Copies and checks the files of the node's shards. It can be run again until the node has started, and keeps the sound
+     * files that it needs of any earlier run.
      *
      * @param early what the node has recorded, if it was started before its restore
      */
@@ -204,7 +221,6 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                     Seeding seeding = new Seeding(config, data);
                     try (ColdSeeding cold = new ColdSeeding(seeding, snapshot)) {
                         seed(seeding, diskId, cold, lost, FILES_AT_ONCE);
-                        cold.dropEarlierLinks();
                     }
                 })
                 .close();
@@ -217,7 +233,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     private void seed(Seeding seeding, long diskId, Placing placing, LostFiles lost, int atOnce) throws IOException {
         if (seeding.replacesRestore(diskId)) {
-            check(seeding.shards());
+            check(seeding.shards(), seeding.data());
         }
         seeding.begin(diskId);
         Offloaded offloaded = offloaded();
@@ -226,12 +242,14 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);
+            EarlierFiles earlier = new EarlierFiles(seeding.data(), shard);
             try (Disk.Store store = seeding.openStore(shard)) {
-                Copy copy = named -> copy(
-                        backedUp,
-                        named.file(),
-                        store,
-                        sealed.contains(shard, named) || ClickShard.canRebuild(named.file()));
+                Copy copy = named -> earlier.giveTo(store, named.file())
+                        || copy(
+                                backedUp,
+                                named.file(),
+                                store,
+                                sealed.contains(shard, named) || ClickShard.canRebuild(named.file()));
                 List<FileRef> parts = new ArrayList<>();
                 Arrival arrival = (named, copied) -> {
                     if (!copied) {
@@ -252,7 +270,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                         arrival);
                 for (FileRef part : parts) {
                     copyAll(
-                            backedUp.namedBy(part).stream().map(file -> new NamedFile(file, part)),
+                            CheckpointPart.namedBy(store, part).stream().map(file -> new NamedFile(file, part)),
                             atOnce,
                             copy,
                             arrival);

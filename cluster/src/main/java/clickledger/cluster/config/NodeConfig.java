@@ -52,13 +52,18 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
             Map<Setting<?>, String> defaults,
             Map<String, String> given)
             throws IOException {
+        NodeConfig config = new NodeConfig(configDir, definition, settingsOf(id, defaults, given));
+        config.write();
+        return config;
+    }
+
+    /** Those that {@link #create} writes. */
+    public static Settings settingsOf(int id, Map<Setting<?>, String> defaults, Map<String, String> given) {
         Map<String, String> texts = new HashMap<>();
         defaults.forEach((setting, text) -> texts.put(setting.name(), text));
         texts.putAll(given);
         texts.put(Setting.NODE_ID.name(), Integer.toString(id));
-        NodeConfig config = new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
-        config.write();
-        return config;
+        return new Settings(texts, Setting.OF_NODE);
     }
 
     /** Creates the folder, readable by its owner alone because it holds keys. */

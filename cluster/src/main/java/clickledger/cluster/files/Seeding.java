@@ -2,6 +2,7 @@ package clickledger.cluster.files;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.identity.EarlierFolders;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.FileRef;
@@ -21,14 +22,14 @@ public record Seeding(NodeConfig config, Disk data) {
         this(config, new LocalDisk(config.dataDir()));
     }
 
-    /** Whether {@link #begin} would delete checkpoints of an earlier restore. */
+    /** Whether {@link #begin} would delete checkpoints of a restore for another cluster. */
     public boolean replacesRestore(long diskId) throws IOException {
-        return DiskLabel.holdsRestore(config, data, diskId);
+        return DiskLabel.holdsOtherRestore(config, data, diskId);
     }
 
     /** Refuses a folder that a node has used, and marks it as this node's. See {@link DiskLabel#assignForRestore}. */
     public void begin(long diskId) throws IOException {
-        DiskLabel.assignForRestore(config, data, diskId);
+        DiskLabel.assignForRestore(config, data, shards(), diskId);
     }
 
     public Path filesFolder(ShardId shard) {
@@ -48,6 +49,7 @@ public record Seeding(NodeConfig config, Disk data) {
 
     /** The files must be in the shard's {@link #openStore store} already. */
     public void install(ShardId shard, byte[] state, List<FileRef> files) throws IOException {
+        EarlierFolders.delete(data, shard);
         // The founders' ids are drawn later, so whoever copies this checkpoint learns them from the next entry.
         StoredCheckpoint.write(data, shard, new StoredCheckpoint(new Base(1, 1, Voters.UNKNOWN), state, files));
     }

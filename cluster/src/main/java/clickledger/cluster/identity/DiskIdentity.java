@@ -84,6 +84,7 @@ public final class DiskIdentity {
                 directory,
                 config.definition().founders().stream().map(Member::id).toList(),
                 new MemberId(label.node(), label.diskId()),
+                new RestoredShards(config.definition(), machine.data(), transport, directory),
                 label.blank() && marks.isEmpty() && config.generation() == 0);
         vouching = new Vouching(loop, transport, directory, peerMarks, this::saveMarks);
     }
@@ -197,6 +198,10 @@ public final class DiskIdentity {
             found(founders.get());
         }
         if (label.blank()) {
+            // A restore may have been stopped, and it is too late for another.
+            for (ShardId shard : config.spec().initialMap().allShards()) {
+                EarlierFolders.delete(machine.data(), shard);
+            }
             label.settled().write(machine.data());
         }
         List<ShardId> expected = new ArrayList<>();

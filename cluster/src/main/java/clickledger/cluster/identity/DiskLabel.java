@@ -8,6 +8,7 @@ import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -22,12 +23,16 @@ import java.util.regex.Pattern;
 public record DiskLabel(String clusterId, int node, long diskId, boolean blank) {
     public static final String FILE = "disk.label";
 
+    /** A regular expression for what a restore writes into a shard's folder. */
+    public static final String RESTORED_ENTRY = "(files|" + EarlierFolders.NAME + "|checkpoint(\\.draft)?)";
+
     /** It stands for the layout of the whole folder. */
     private static final int VERSION = 2;
 
     private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     private static final Pattern REPLICA_ENTRY = Pattern.compile(
-            "(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|rescued|log|identity)(\\.[a-z]+)?");
+            "(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|rescued|log|identity)(\\.[a-z]+)?|"
+                    + EarlierFolders.NAME);
 
     public static Optional<DiskLabel> read(Disk data) throws IOException {
         return SmallFile.readUnlessDamaged(data, FILE, VERSION, DiskLabel.class);
@@ -62,12 +67,15 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     /** A node that has started leaves a log beside a checkpoint, and its logs tell whose they are. */
     private static boolean holdsOnlyARestore(Disk data) throws IOException {
         Set<String> entries = new HashSet<>();
-        for (String folder : data.list("")) {
-            if (SHARD_FOLDER.matcher(folder).matches()) {
-                entries.addAll(data.list(folder));
-            }
+        for (String folder : shardFolders(data)) {
+            entries.addAll(data.list(folder));
         }
         return entries.contains("checkpoint") && entries.stream().noneMatch(name -> name.startsWith("log"));
+    }
+
+    /** An earlier restore may have had any shards. */
+    private static List<String> shardFolders(Disk data) throws IOException {
+        return data.list("").stream().filter(SHARD_FOLDER.asMatchPredicate()).toList();
     }
 
     private static Optional<DiskLabel> refuseOthers(NodeConfig config, Disk data) throws IOException {
@@ -82,29 +90,52 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     }
 
     /**
-     * Gives a folder that no node has used to this one, also if a restore has filled it for another.
+     * Gives a folder that no node has used to this one, also if a restore has filled it for another. What that has left of these
+     * shards moves to {@link EarlierFolders}, and of any other is deleted.
      *
      * @param diskId zero, or the one under which an early start has offered a disk for a founding that has not happened. The
      *     other nodes let no other found
      */
-    public static void assignForRestore(NodeConfig config, Disk data, long diskId) throws IOException {
+    public static void assignForRestore(NodeConfig config, Disk data, List<ShardId> shards, long diskId)
+            throws IOException {
         if (!awaitsFounding(data, diskId)) {
-            if (isUsed(config, data)) {
+            if (isUsed(data)) {
                 throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
             }
             refuseOthers(config, data);
         }
         // Before the label, which would vouch for what an earlier restore has left.
-        for (ShardId shard : config.spec().initialMap().allShards()) {
-            data.delete(shard + "/checkpoint");
+        for (String folder : shardFolders(data)) {
+            data.delete(folder + "/checkpoint");
+            if (shards.stream().map(ShardId::toString).noneMatch(folder::equals)) {
+                deleteRestored(data, folder);
+            }
+        }
+        for (ShardId shard : shards) {
+            EarlierFolders.setAside(data, shard);
         }
         new DiskLabel(config.spec().clusterId(), config.nodeId(), diskId, true).write(data);
     }
 
-    /** Whether {@link #assignForRestore} would delete checkpoints of an earlier restore. */
-    public static boolean holdsRestore(NodeConfig config, Disk data, long diskId) throws IOException {
-        return config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/checkpoint"))
-                && (awaitsFounding(data, diskId) || !isUsed(config, data));
+    /** What no restore writes stays. */
+    private static void deleteRestored(Disk data, String shardFolder) throws IOException {
+        for (String name : data.list(shardFolder)) {
+            if (name.matches(RESTORED_ENTRY)) {
+                data.delete(shardFolder + "/" + name);
+            }
+        }
+        if (data.list(shardFolder).isEmpty()) {
+            data.delete(shardFolder);
+        }
+    }
+
+    /** Whether {@link #assignForRestore} would delete checkpoints of another cluster's restore, which may be of another snapshot. */
+    public static boolean holdsOtherRestore(NodeConfig config, Disk data, long diskId) throws IOException {
+        return shardFolders(data).stream().anyMatch(shard -> data.exists(shard + "/checkpoint"))
+                && (awaitsFounding(data, diskId) || !isUsed(data))
+                && read(data)
+                        .filter(label -> label.clusterId.equals(config.spec().clusterId()))
+                        .isEmpty();
     }
 
     private static boolean awaitsFounding(Disk data, long diskId) throws IOException {
@@ -114,8 +145,8 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     }
 
     /** Whether a node has ever started on the folder. */
-    public static boolean hasServed(NodeConfig config, Disk data) throws IOException {
-        return read(data).filter(DiskLabel::isFromRestore).isEmpty() && isUsed(config, data);
+    public static boolean hasServed(Disk data) throws IOException {
+        return read(data).filter(DiskLabel::isFromRestore).isEmpty() && isUsed(data);
     }
 
     static DiskLabel readOrCreate(NodeConfig config, Disk data, long newDiskId) throws IOException {
@@ -124,7 +155,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
             return found.get();
         }
         // A disk that has lost only its label must not found a shard for the second time.
-        boolean blank = found.isPresent() || !isUsed(config, data);
+        boolean blank = found.isPresent() || !isUsed(data);
         DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), newDiskId, blank);
         fresh.write(data);
         return fresh;
@@ -134,9 +165,8 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         return diskId == 0;
     }
 
-    private static boolean isUsed(NodeConfig config, Disk data) {
-        return data.exists(FILE)
-                || config.spec().initialMap().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
+    private static boolean isUsed(Disk data) throws IOException {
+        return data.exists(FILE) || shardFolders(data).stream().anyMatch(shard -> data.exists(shard + "/log"));
     }
 
     /** A backup and an export have folders of the same names, in which a node would delete. */

@@ -45,6 +45,7 @@ final class Founding {
     private final Disk config;
     private final List<Integer> founders;
     private final MemberId disk;
+    private final RestoredShards restored;
     private final boolean unasked;
     private final Map<Integer, FirstDisks> answers = new HashMap<>();
 
@@ -68,12 +69,14 @@ final class Founding {
             Directory directory,
             List<Integer> founders,
             MemberId disk,
+            RestoredShards restored,
             boolean mayBeFirst)
             throws IOException {
         this.transport = transport;
         this.directory = directory;
         this.founders = founders;
         this.disk = disk;
+        this.restored = restored;
         loop = machine.loop();
         config = machine.config();
         unasked = machine.foundsUnasked();
@@ -103,7 +106,11 @@ final class Founding {
         transport.serve(FoundingState.Read.class, (_, _) -> CompletableFuture.supplyAsync(this::state, loop));
         transport.serve(
                 FoundingState.Consent.class,
-                (_, consent) -> CompletableFuture.supplyAsync(() -> consent(consent.disks()), loop));
+                (_, consent) -> CompletableFuture.supplyAsync(() -> isWhole(known), loop)
+                        .thenCompose(drawnUp ->
+                                drawnUp ? CompletableFuture.completedFuture(Done.DONE) : restored.requireMost())
+                        .thenApplyAsync(_ -> consent(consent.disks()), loop));
+        restored.serve();
         transport.serve(
                 Introduce.class,
                 (_, introduce) -> CompletableFuture.completedFuture(introduce).thenComposeAsync(_ -> save(), loop));

@@ -3,9 +3,11 @@ package clickledger.cluster.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import java.io.IOException;
@@ -48,6 +50,36 @@ class FoundingTest {
         a.ask(new FoundingState.Consent(disks));
         assertAllFounded(rig);
         assertThat(c.ask(new FoundingState.Consent(disks))).isEqualTo(new FoundingState(true, disks, List.of()));
+    }
+
+    @Test
+    void aRestoredClusterIsFoundedOnlyOnceMostReplicasOfEachShardAreRestored() throws IOException {
+        ClusterDefinition fresh = a.settings().definition();
+        Rig restored =
+                new Rig(1, fresh.continuing(fresh.spec(), new ClusterDefinition.Origin("old", "000001", null, null)));
+        restored.needsConsent = true;
+        for (ShardId shard : fresh.spec().initialMap().allShards()) {
+            restored.a.data.replace(shard + "/checkpoint", new byte[1]);
+            if (!shard.equals(ShardId.CONTROL)) {
+                restored.b.data.replace(shard + "/checkpoint", new byte[1]);
+            }
+        }
+        for (Node node : restored.nodes) {
+            new DiskLabel(fresh.spec().clusterId(), node.id, 0, true).write(node.data);
+            node.start();
+        }
+        restored.runFor(2000);
+        FoundingState.Consent consent = new FoundingState.Consent(
+                restored.a.ask(new FoundingState.Read()).disks());
+
+        assertThatThrownBy(() -> restored.a.ask(consent))
+                .hasMessageContaining("control-0 is not restored on node 2, node 3");
+
+        restored.c.data.replace("control-0/checkpoint", new byte[1]);
+        restored.c.start();
+        restored.runFor(2000);
+        restored.a.ask(consent);
+        restored.runUntil(() -> restored.a.ask(new FoundingState.Read()).founded());
     }
 
     @Test

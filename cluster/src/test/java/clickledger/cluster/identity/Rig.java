@@ -266,7 +266,13 @@ public final class Rig {
                     var _ = callee.handlers
                             .get(request.getClass())
                             .apply(node.id, request)
-                            .thenAccept(value -> loop.schedule(1, () -> answer.complete((R) value)));
+                            .whenComplete((value, failure) -> loop.schedule(1, () -> {
+                                if (failure == null) {
+                                    answer.complete((R) value);
+                                } else {
+                                    answer.completeExceptionally(Refusal.unwrap(failure));
+                                }
+                            }));
                 });
             }
             return answer;

@@ -24,6 +24,8 @@ public enum FormatGate {
     SKIPPED_NODE_IDS(3),
     /** Only a cluster that was created with it has an admin folder which knows whether it was founded. */
     FOUNDING_BY_COMMAND(3),
+    /** The founders of a restored cluster tell which shards they have, and it is not founded without them. */
+    RESTORED_FOUNDERS(4),
     /** A click shard may hand part of its keys over to a new one. */
     HAND_OVER(3),
 

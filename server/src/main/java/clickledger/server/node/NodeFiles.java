@@ -124,7 +124,7 @@ public final class NodeFiles {
     private static void setAsideUnvouchedRoster(NodeConfig config, Disk folder, Owner own) throws IOException {
         if (isFounder(config)
                 && folder.exists(ROSTER)
-                && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()))
+                && !DiskLabel.hasServed(new LocalDisk(config.dataDir()))
                 && !SmallFile.readUnlessDamaged(folder, ROSTER_OWNER_FILE, FORMAT, Owner.class)
                         .equals(Optional.of(own))) {
             Path aside = config.stateDir().resolve(ROSTER + ".unowned");

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class OffloadTier {
     private static final Logger LOG = LoggerFactory.getLogger(OffloadTier.class);
-    private static final String FILE = "offloaded";
+    public static final String FILE = "offloaded";
     private static final int FORMAT = 1;
     private static final long POLL_MS = 2000;
 
