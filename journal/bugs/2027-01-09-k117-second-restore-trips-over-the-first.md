@@ -19,5 +19,7 @@ The reading that guards an earlier restore now skips the files that will be kept
 **Limits.** A cold file that is kept is copied once more, from the cold disk to itself. `restore --dir` goes on only from an unfinished run with the same options; otherwise it makes a new cluster from nothing.
 A cluster that 0.4.0 already founded with such a shard is not mended.
 
+**On real nodes.** Both scripts pass, with their controls. The rehearsal's was changed to fail the first restore with 403, since a restore now waits out its 503 for ten minutes.
+
 **Tests.** `SecondRestoreTest`. Its cases for the later shard, the sound file and the offloaded days were marked as expected to fail before.
 `BackupAndRestoreTest.aDamagedBackupLeavesAnEarlierRestoreWhole` demanded a refusal even where the folder has a sound copy of the damaged file. Its `--config` half now uses a folder without one.

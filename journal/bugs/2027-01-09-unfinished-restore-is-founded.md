@@ -14,6 +14,8 @@ Only the log gave a hint: "no replica in reach has a checkpoint past entry 1". `
 **Fix.** Before it takes the consent, the first founder of a restored cluster asks each which shards have a checkpoint (`RestoredShards`). It refuses until most replicas of every shard do.
 `found` prints the shard and the nodes, and goes on waiting. The question is new in format 4, so a cluster whose `init` was 0.4.0's is not checked.
 
+The check's script now sees `found` name `ledger-0` and exit with 1, and its control founds.
+
 **Not chosen.** A mark of an unfinished restore, on which a node won't start. It misses nodes on which no restore began, and the manual lets a minority start without one.
 
 **Tests.** `FoundingTest.aRestoredClusterIsFoundedOnlyOnceMostReplicasOfEachShardAreRestored`, and `SecondRestoreTest.aRestoreThatNeverEndedIsFoundedOnlyAfterAnother`, whose first half was marked as expected to fail before.

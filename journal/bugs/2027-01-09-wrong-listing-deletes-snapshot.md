@@ -12,7 +12,7 @@ With no flip, all three were.
 **Cause.** `BackupFolder.prune` writes the object `kept` from one listing. `KeptNumbers.wasFreed` takes each lower number that is absent from it for one that was pruned, so the next pruning drops that snapshot unread.
 By the code, a day's last snapshot and the last before a leap go the same way.
 
-**Fix.** A pruning lists the snapshots twice, and goes by all that either listing names.
+**Fix.** A pruning lists the snapshots twice, and goes by all that either listing names. The check's script passes against MinIO.
 
 **Not chosen.** To ask for each number that is about to leave `kept`. That misses a snapshot which is newer than `kept`, whose files the same pruning could delete.
 
