@@ -101,6 +101,12 @@ class Kafka:
             consumer.override.enable.auto.commit=false
             consumer.override.auto.offset.reset=earliest
             producer.override.acks=all
+            key.converter=org.apache.kafka.connect.converters.ByteArrayConverter
+            value.converter=org.apache.kafka.connect.converters.ByteArrayConverter
+            header.converter=org.apache.kafka.connect.converters.ByteArrayConverter
+            consumer.override.enable.auto.commit=false
+            consumer.override.auto.offset.reset=earliest
+            producer.override.acks=all
             key.converter=ByteArrayConverter
             value.converter=ByteArrayConverter
             header.converter=ByteArrayConverter
