@@ -1,12 +1,13 @@
-# `upgrade finish` answers early, and 0.3.0's `verify` refuses a new export of its own seal (open)
+# `upgrade finish` answered early, and 0.3.0's `verify` refused a new export of its own seal
 
 K139. **Found by** the independent check of the upgrade, tokens and runbooks, made by a model, on 0.4.0.
 
-**How it shows.** For up to half a second after a successful finish, a node still refused credits and backfills with 409, and a rule made then got no `withdrawn_clicks`.
+**How it showed.** For up to half a second after a successful finish, a node still refused credits and backfills with 409, and a rule made then got no `withdrawn_clicks`.
 Separately, 0.3.0's `verify` failed on a day that 0.3.0 had sealed and 0.4.0 had exported, with words that suggest tampering.
 
-**Cause.** `UpgradeRoutes.raise` answers when the roster is logged, before the nodes have it. `ExportWriter.finish` gives its empty tables the newest columns, whatever the seal's format.
+**Cause.** `UpgradeRoutes.raise` answered when the roster was logged, before the nodes had it. `ExportWriter.finish` gave its empty tables the newest columns, whatever the seal's format.
 
-**Suggested fix.** Offer the roster to all nodes before answering, and choose the columns by the seal. It has not been tried.
+**Fix.** The route hands the new roster to every node, and answers once each has it. It waits 2 s for a node that has fallen silent since the survey, and then succeeds: the finish is
+logged, and that node hears of it with its next trade. An export's empty table of attempts has the column `backfill` only if the seal has format 3.
 
-**Test.** `UpgradeIssuesTest.theOldVerifyPassesANewExportOfItsOwnSeal`. The early answer is a race, and has none.
+**Tests.** `UpgradeFrom030Test.whatWaitedForTheFinishIsServedAtOnce` and `theOldVerifyPassesANewExportOfItsOwnSeal`. Both failed without the fix. The first can't force its race, so without the fix it may pass by luck.

@@ -70,6 +70,15 @@ class RuleCommandsTest {
     }
 
     @Test
+    void theListOfRulesNamesTheBackfillThatOneReverts() {
+        Path directory = cluster.local().directory();
+        clickledger("void --backfill outage-jan --apply " + RANGE, "--dir", directory)
+                .succeeded();
+
+        assertThat(clickledger("rules list --dir", directory).succeeded().out()).contains("backfill outage-jan");
+    }
+
+    @Test
     void aLateTryOfARequestDoesNotBringItsRuleBack() throws Exception {
         String rule = create("5f2c0a91");
         clickledger("rules retract " + rule, "--dir", cluster.local().directory())

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Open bugs of the commands and routes that take files and batches. Each test has ids of its own. */
 class SendingIssuesTest {
@@ -45,16 +44,6 @@ class SendingIssuesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "what import says of the whole line")
-    void aLogThatBeginsWithTheEndOfACutLineIsImported() throws IOException {
-        String line = JsonMapper.shared().writeValueAsString(click("after-a-cut", 1, 1, NOON, 1));
-
-        Command imported = run("import", file("cut.ndjson", "micros\":1}\n" + line + "\n"));
-
-        assertThat(imported.out()).as("what import says of the whole line").containsAnyOf("1 accepted", "1 duplicate");
-    }
-
-    @Test
     @KnownIssue(failsWith = "the clicks that the preview prices")
     void aPreviewPricesNoVoidThatSendingRejects() throws IOException {
         cluster.store("/v1/clicks", List.of(click("wordy", 1, 1, NOON, 1)));
@@ -65,18 +54,6 @@ class SendingIssuesTest {
         assertThat(preview.required("clicks").asInt())
                 .as("the clicks that the preview prices")
                 .isZero();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the list of rules")
-    void theListOfRulesNamesTheBackfillThatOneReverts() {
-        cluster.store("/v1/backfill?name=outage-jan", List.of(click("backfilled", 1, 1, NOON, 1)));
-        run("void", "--backfill=outage-jan", "--from=2027-01-05T00:00:00Z", "--to=2027-01-05T11:00:00Z", "--apply")
-                .succeeded();
-
-        assertThat(run("rules", "list").succeeded().out())
-                .as("the list of rules")
-                .contains("outage-jan");
     }
 
     /** The route reserves 800 bytes a row, so unread pages that are far larger take the other tokens' room. */

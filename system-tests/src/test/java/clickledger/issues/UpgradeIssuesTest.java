@@ -6,8 +6,8 @@ import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalCluster;
+import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
-import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.Release;
 import clickledger.testkit.KnownIssue;
@@ -34,6 +34,7 @@ class UpgradeIssuesTest {
     private static LocalCluster local;
     private static ManualCluster cluster;
     private static Instant clicked;
+    private static Api.Answer rightAfterTheFinish;
 
     @BeforeAll
     static void voidPastAnIdsTwoHundredthVerdictAndUpgrade() throws IOException {
@@ -62,7 +63,15 @@ class UpgradeIssuesTest {
         old.run(List.of("backup", "--dir=" + directory, "--out=" + folder.resolve("backup")));
         local.stop();
         cluster.startAll();
-        eventually().until(() -> Command.run(directory, "upgrade", "finish").exitCode() == 0);
+        eventually()
+                .until(() -> cluster.node(1).post("/v1/upgrade/finish", null).status() == 200);
+        rightAfterTheFinish =
+                cluster.node(1).post("/v1/backfill?name=early", List.of(click("early", 18, 1, clicked, 1)));
+    }
+
+    @Test
+    void whatWaitedForTheFinishIsServedAtOnce() {
+        assertThat(rightAfterTheFinish.status()).as(rightAfterTheFinish.text()).isNotEqualTo(409);
     }
 
     @AfterAll
@@ -89,7 +98,6 @@ class UpgradeIssuesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "has other columns than an archive file")
     void theOldVerifyPassesANewExportOfItsOwnSeal() throws IOException {
         Path export = folder.resolve("export");
         clickledger("export --period 2027-01-05 --dir", local.directory(), "--out", export)

@@ -74,7 +74,7 @@ final class Exporter {
             }
             runAll(parts);
             return new Exported(
-                    period, Hashing.of(document.body()), writer.finish(), reusedFiles.sum(), fetchedBytes.sum());
+                    period, Hashing.of(document.body()), writer.finish(seal), reusedFiles.sum(), fetchedBytes.sum());
         }
     }
 

@@ -106,14 +106,6 @@ final class FeedFile implements AutoCloseable {
             return ids;
         }
 
-        long checksumAt(long end) throws IOException {
-            ByteBuffer last = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, end));
-            reader.read(last, end - last.capacity());
-            CRC32C checksum = new CRC32C();
-            checksum.update(last.flip());
-            return checksum.getValue();
-        }
-
         void store(ByteBuffer bytes) throws IOException {
             while (bytes.hasRemaining()) {
                 writer.write(bytes);
@@ -214,11 +206,14 @@ final class FeedFile implements AutoCloseable {
         if (writing != null && size == 0 && !isUntouched(writing)) {
             cutRenamedFile(writing);
         } else if (size < mark.bytes()) {
-            throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "
-                    + howToGoOn(mark.bytes()));
+            if (size > 0 || !hasWholeRenamedFile()) {
+                throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "
+                        + howToGoOn(mark.bytes()));
+            }
         } else {
-            boolean sameFile =
-                    mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == opened.checksumAt(mark.bytes());
+            boolean sameFile = mark.bytes() == 0
+                    || mark.checksum() == null
+                    || mark.checksum() == checksumAt(opened.reader, mark.bytes());
             boolean mayBeUnfinished = writing != null || isOfEarlierRelease;
             if (!sameFile || (size > mark.bytes() && !(mayBeUnfinished && comesAgain(opened, mark.bytes())))) {
                 throw changedByAnother();
@@ -267,7 +262,7 @@ final class FeedFile implements AutoCloseable {
                         && Files.isRegularFile(sibling)
                         && Files.size(sibling) >= Math.max(writing.from(), writing.begun() ? 1 : 0)) {
                     try (Opened renamed = Opened.at(sibling)) {
-                        if (Objects.equals(mark.checksum(), renamed.checksumAt(writing.from()))
+                        if (Objects.equals(mark.checksum(), checksumAt(renamed.reader, writing.from()))
                                 && comesAgain(renamed, writing.from())) {
                             renamed.cutTo(writing.from());
                             return;
@@ -278,6 +273,30 @@ final class FeedFile implements AutoCloseable {
         }
         throw new IOException(file + " was taken away with an unfinished page at its end, which will come again;"
                 + " to go on in a new file, " + howToGoOn(writing.from()));
+    }
+
+    /** Whether a file in its folder ends just where the mark says, so that nothing is lost or left to cut off. */
+    private boolean hasWholeRenamedFile() throws IOException {
+        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(markFile.getParent(), Files::isRegularFile)) {
+            for (Path sibling : siblings) {
+                if (sibling.toFile().length() == mark.bytes() && Files.isReadable(sibling)) {
+                    try (FileChannel renamed = FileChannel.open(sibling)) {
+                        if (Objects.equals(mark.checksum(), checksumAt(renamed, mark.bytes()))) {
+                            return true;
+                        }
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static long checksumAt(FileChannel reader, long end) throws IOException {
+        ByteBuffer last = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, end));
+        reader.read(last, end - last.capacity());
+        CRC32C checksum = new CRC32C();
+        checksum.update(last.flip());
+        return checksum.getValue();
     }
 
     private String howToGoOn(long wholeBytes) {
@@ -301,7 +320,7 @@ final class FeedFile implements AutoCloseable {
 
     private void moveMark(@Nullable String cursor) throws IOException {
         long size = opened.writer.size();
-        save(new Mark(cursor, size, opened.checksumAt(size), null));
+        save(new Mark(cursor, size, checksumAt(opened.reader, size), null));
     }
 
     private void save(Mark next) throws IOException {

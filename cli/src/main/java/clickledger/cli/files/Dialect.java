@@ -1,6 +1,7 @@
 package clickledger.cli.files;
 
 import clickledger.cli.files.CsvSplitter.Line;
+import clickledger.server.billing.InvoiceExport;
 import clickledger.server.explain.Cause;
 import clickledger.server.http.Values;
 import java.util.List;
@@ -36,10 +37,12 @@ enum Dialect {
 
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;|\t\r\n]|^\\z");
 
-    /** How the headers of {@code clicks} and of {@code causes.csv} begin. Those files are known to be {@link #CSV}. */
+    /** How the headers of the files that this product writes begin. They are known to be {@link #CSV}. */
     private static final List<String> OWN_HEADERS = List.of(
             "click_id,advertiser_id,ad_id,event_time,cost_micros,source,received_at,status",
-            String.join(",", Cause.COLUMNS));
+            String.join(",", Cause.COLUMNS),
+            String.join(",", InvoiceExport.CREDIT_COLUMNS),
+            String.join(",", LeftVoids.Left.COLUMNS));
 
     /** For a row that was split as {@link #CSV} since no dialect was named: why another might read it otherwise, or null. */
     static @Nullable String doubt(Line row, CsvHeader header, char separator) {

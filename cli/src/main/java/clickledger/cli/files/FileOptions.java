@@ -40,6 +40,9 @@ public final class FileOptions {
     private static final Pattern SPREAD_JSON = Pattern.compile(
             "\\[|\\{(.*[,{\\[])?\\h*\n|\\{.*\n\\s*[^\\s{\\uFEFF]|(?=.{4000}).*}\\h*\\{", Pattern.UNIX_LINES);
 
+    /** The end of an object, and the start of another in the next line. */
+    private static final Pattern CUT_LINE = Pattern.compile("(?!\\{)[^\r\n]*}\\h*[\r\n]\\s*\\{");
+
     @Option(
             names = "--zone",
             paramLabel = "ZONE",
@@ -109,9 +112,12 @@ public final class FileOptions {
         return decoded.indexOf(UNDECODED) < 0 || decoded.codePoints().noneMatch(c -> c == UNDECODED);
     }
 
-    /** The first character tells JSON from CSV. */
+    /** The first character tells JSON from CSV, unless a log begins within one of its lines. */
     RowSource rows(Path file, BufferedReader text, WantedFields fields) throws IOException {
         String start = peekAtFirstLine(text);
+        if (CUT_LINE.matcher(start).matches()) {
+            return new JsonRows(text, fields, true);
+        }
         if (!start.startsWith("{") && !start.startsWith("[")) {
             return CsvRows.open(text, fields, this, !Files.isRegularFile(file));
         }
@@ -124,12 +130,12 @@ public final class FileOptions {
 
     /**
      * From the first character that is not space, with the line's end. It waits for no more, as the rest may be live,
-     * unless the line leaves an object open: then it adds the next line's first character.
+     * unless the line only opens an object, or only closes one: then it adds the next line's first character.
      */
     private static String peekAtFirstLine(BufferedReader text) throws IOException {
         text.mark(LOOK_AHEAD_CHARS);
         StringBuilder line = new StringBuilder();
-        boolean leftOpen = false;
+        boolean isUnbalanced = false;
         for (int read = 0; read < LOOK_AHEAD_CHARS - 1; read++) {
             int next = text.read();
             if (next < 0) {
@@ -140,12 +146,13 @@ public final class FileOptions {
             }
             if (!line.isEmpty() || !Character.isWhitespace(next)) {
                 line.append((char) next);
-                if (leftOpen && !Character.isWhitespace(next)) {
+                if (isUnbalanced && !Character.isWhitespace(next)) {
                     break;
                 }
-                if (!leftOpen && (next == '\n' || next == '\r')) {
-                    leftOpen = line.charAt(0) == '{' && !line.toString().strip().endsWith("}");
-                    if (!leftOpen) {
+                if (!isUnbalanced && (next == '\n' || next == '\r')) {
+                    isUnbalanced =
+                            (line.charAt(0) == '{') != line.toString().strip().endsWith("}");
+                    if (!isUnbalanced) {
                         break;
                     }
                 }

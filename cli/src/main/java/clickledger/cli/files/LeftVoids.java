@@ -38,7 +38,7 @@ final class LeftVoids implements Closeable {
             String state,
             @Nullable Instant eventTime,
             String author) {
-        private static final List<String> COLUMNS = List.of("click_id", "verdict_id", "state", "event_time", "author");
+        static final List<String> COLUMNS = List.of("click_id", "verdict_id", "state", "event_time", "author");
 
         private List<String> row() {
             return List.of(

@@ -49,6 +49,7 @@ record RuleWatch(ClickLedgerClient client, Output output) {
                                 Wording.money(rule, "withdrawn_cost_micros")),
                 Stream.of(
                                 "source",
+                                "backfill",
                                 "advertiser_id",
                                 "ad_id",
                                 "max_clicks_per_minute",

@@ -140,6 +140,26 @@ class FeedFileTest {
     }
 
     @Test
+    void goesOnAfterAFileWasRenamedBetweenTwoPages() throws IOException {
+        Path rotated = Files.move(file, file.resolveSibling("entries.1"));
+
+        try (FeedFile feed = open(file)) {
+            assertThat(feed.cursor()).isEqualTo("after 1");
+            feed.append(page("2"));
+        }
+        assertThat(Files.readString(rotated)).isEqualTo(line("1"));
+        assertThat(Files.readString(file)).isEqualTo(line("2"));
+    }
+
+    @Test
+    void takesNoOtherFileOfThatLengthForOneThatIsGone() throws IOException {
+        Files.writeString(file.resolveSibling("entries.1"), line("0"));
+        Files.delete(file);
+
+        assertThatThrownBy(() -> open(file)).hasMessageContaining("is shorter than");
+    }
+
+    @Test
     void saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash() throws IOException {
         try (FeedFile feed = open(file)) {
             crashAfterWriting(feed, "2");

@@ -1015,6 +1015,42 @@ class FileReadingTest {
         assertThat(printed("currency")).containsOnlyNulls();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"micros\":1}\n", "}\r\n", "[\"a\"],\"ad_id\":1}\n\n", "{\"city\":1},\"ad_id\":1}\n"})
+    void aLogMayBeginWithinALine(String rest) throws IOException {
+        assertThat(run("import", rest + CLICK, UTF_8)).isOne();
+
+        assertThat(out).hasToString(CLICK);
+        assertThat(err.toString()).contains("rows.txt:1: ");
+    }
+
+    @Test
+    void aBackslashIsTextInTheListOfLeftVoids() throws IOException {
+        String left = "click_id,verdict_id,state,event_time,author\nc1,CORP\\tom-1,standing,,analyst\n";
+
+        assertThat(run("void", left, UTF_8, "--retract")).as(err.toString()).isZero();
+
+        assertThat(printed("verdict_id")).containsExactly("CORP\\tom-1");
+    }
+
+    @Test
+    void andInAnExportOfCredits() throws IOException {
+        Path file = Files.writeString(folder.resolve("credits.csv"), """
+                type,period,number,credit_id,advertiser_id,kind,ad_id,service_period,currency,amount_micros,\
+                reason,public_reason,author,received_at,rows
+                credit,2027-01-05,1,CORP\\tom-1,17,fraud,,,USD,5,C:\\temp\\,,finance,2027-01-05T12:00:00Z,
+                """);
+
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute("credits", "send", "--dry-run", file.toString());
+
+        assertThat(exitCode).as(err.toString()).isZero();
+        assertThat(printed("credit_id")).containsExactly("CORP\\tom-1");
+        assertThat(printed("reason")).containsExactly("C:\\temp\\");
+    }
+
     @Test
     void aListOfIdsIsEnoughForVoids() throws IOException {
         assertThat(run("void", "Click ID\n'-c1\n", UTF_8, "--reason", "farm")).isZero();

@@ -151,6 +151,15 @@ public final class RosterCopy {
         machine.loop().schedule(ASK_EVERY_MS, () -> tradeWithNext(transport));
     }
 
+    /** Completes once each node has this roster, or has not answered in time. Such a node gets it with a later trade. */
+    public static CompletableFuture<?> handToAll(Transport transport, Roster roster) {
+        return CompletableFuture.allOf(roster.members().stream()
+                .map(member -> transport
+                        .call(member.id(), new Offer(roster), ASK_EVERY_MS)
+                        .exceptionally(_ -> Done.DONE))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     private void tellOthers(Transport transport, Offer offer) {
         offer.roster().members().stream()
                 .filter(member -> member.id() != transport.self())

@@ -16,6 +16,7 @@ import java.util.Locale;
 /** Encodes the files of an export that the cluster doesn't store as files. Different threads may add different tables. */
 public record ExportWriter(ExportFolder folder) {
     private static final int ROWS_A_FILE = 2_000_000;
+    private static final int FORMAT_WITH_BACKFILLS = 3;
     private static final Limits CONVERSION = new Limits(1, 1L << 30, 4L << 30);
 
     /** Writes rows of text, in the order of the table's columns, as one or more Parquet files. */
@@ -46,14 +47,21 @@ public record ExportWriter(ExportFolder folder) {
     }
 
     /** Completes the export, and returns how many files it has. */
-    public int finish() throws IOException {
+    public int finish(SealedPeriod seal) throws IOException {
         // SQL that names files by a pattern fails if none matches, so there is always one of each kind.
         try (Database database = new Database(CONVERSION, folder.draft())) {
             for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
-                save(database, kind.noRows(), Export.emptyFile(kind));
+                save(database, noRows(kind, seal), Export.emptyFile(kind));
             }
         }
         return folder.finish();
+    }
+
+    /** The release that made a seal refuses columns that it didn't know. */
+    private static String noRows(SegmentFiles.Kind kind, SealedPeriod seal) {
+        return seal.format() >= FORMAT_WITH_BACKFILLS
+                ? kind.noRows()
+                : "(SELECT COLUMNS(lambda name: name != 'backfill') FROM " + kind.noRows() + ")";
     }
 
     private void save(Database database, String rows, String name) throws IOException {

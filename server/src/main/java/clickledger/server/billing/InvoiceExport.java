@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * All of a sealed period's invoices, lines or credits, as one file. It holds nothing but sealed facts, so its bytes
  * are the same every time. The last row is a control total, which is written only if the rows add up to the seal.
  */
-final class InvoiceExport {
+public final class InvoiceExport {
     private static final int PAGE_ROWS = 10_000;
     private static final List<String> INVOICE_COLUMNS = List.of(
             "type",
@@ -58,7 +58,7 @@ final class InvoiceExport {
             "cost_micros",
             "rows");
 
-    private static final List<String> CREDIT_COLUMNS = List.of(
+    public static final List<String> CREDIT_COLUMNS = List.of(
             "type",
             "period",
             "number",

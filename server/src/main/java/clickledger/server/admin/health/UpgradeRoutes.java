@@ -3,6 +3,7 @@ package clickledger.server.admin.health;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.members.RosterCopy;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
@@ -49,7 +50,8 @@ public record UpgradeRoutes(NodeServices node) {
         int format = commonFormat(upgrade, roster.formatVersion());
         call.noteForAudit("format version " + format);
         return node.ask(ShardId.CONTROL, new RosterChange.RaiseFormat(format, roster.version()))
-                .thenApply(raised -> new Upgrade(raised.formatVersion(), Upgrade.State.NONE, upgrade.nodes()));
+                .thenCompose(raised -> RosterCopy.handToAll(node.transport(), raised)
+                        .thenApply(_ -> new Upgrade(raised.formatVersion(), Upgrade.State.NONE, upgrade.nodes())));
     }
 
     private static Refusal conflict(String why) {
