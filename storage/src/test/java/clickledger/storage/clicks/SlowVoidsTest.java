@@ -20,9 +20,12 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.testkit.KnownIssue;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,6 +190,22 @@ class SlowVoidsTest {
 
         assertThat(repeat(request)).containsExactly(ACCEPTED);
         assertThat(history.attemptsRead).isEqualTo(2);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a repeat that was answered")
+    void aVoidIsAnsweredThoughEachSearchOutlastsAnHour() {
+        shard.loop().delaySearches(10_000);
+        StoreVerdicts request = voids(1, _ -> voidOf("ann", "v", "old-1", START_MS, 1));
+
+        List<CompletableFuture<Stored>> repeats = new ArrayList<>();
+        for (int repeat = 1; repeat <= 20; repeat++) {
+            repeats.add(shard.send(request));
+            shard.loop().run(GATEWAY_PATIENCE_MS);
+            shard.advanceTo(NOW_MS + repeat * DAY_MS / 24);
+        }
+
+        assertThat(repeats).as("a repeat that was answered").anyMatch(answer -> answer.state() == Future.State.SUCCESS);
     }
 
     @Test
