@@ -14,4 +14,6 @@ The refused entry also stays in the log, though `TokenTable.revocation` says tha
 
 **A suggested fix,** not tried. Refuse `RevokeAgain` for the last operator before logging it. Keep that history, have `status` name the token, and repeat it until there is another operator. It must not hold up the other revocations.
 
-**The test** is `known-issues/promises/lost_successor_revives_admin.py`. It has none in Java.
+**The test** is `known-issues/promises/lost_successor_revives_admin.py`.
+
+**Expected to fail:** `TokenTableTest.theLastOperatorsLostRevocationHoldsOnceThereIsAnother`.

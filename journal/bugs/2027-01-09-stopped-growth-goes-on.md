@@ -12,4 +12,6 @@ Each round may take 5 s and a checkpoint. By the code, a removal that stops a gr
 
 **A suggested fix,** not tried. Look at the roster before each round and just before the fence, where `requireSpareNodes` does. A stop that comes after the fence can't hold, so its answer should say that.
 
-**The test** is `known-issues/promises/stopped_growth_goes_on.py`. It has none in Java.
+**The test** is `known-issues/promises/stopped_growth_goes_on.py`.
+
+**Expected to fail:** `StoppedGrowthTest.aStopDuringTheWarmingAddsNoShard`.

@@ -3,11 +3,13 @@ package clickledger.simulation;
 import static clickledger.simulation.HandOverScript.CHILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.HandOver;
 import clickledger.simulation.world.Node;
+import clickledger.testkit.KnownIssue;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Which empty logs of a new shard a node deletes. */
+/** What a growth that is stopped leaves behind. */
 class StoppedGrowthTest {
     private final HandOverScript script = new HandOverScript(UnaryOperator.identity());
 
@@ -42,6 +44,23 @@ class StoppedGrowthTest {
         script.tellsFounders = true;
         script.send(script.moving());
         script.end();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the births after a stop")
+    void aStopDuringTheWarmingAddsNoShard() {
+        script.send(script.moving());
+        HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
+        // The child then serves, and the leader is still repeating the refused request.
+        script.pass(1500);
+
+        script.operator.want(0);
+        warm.open();
+        script.operator.awaitEnd();
+
+        assertThat(script.world.roster().growthOrNone().births())
+                .as("the births after a stop")
+                .isEmpty();
     }
 
     private static boolean hasLog(Node node) {

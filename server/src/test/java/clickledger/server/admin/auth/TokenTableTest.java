@@ -21,6 +21,7 @@ import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.core.tokens.TokenTable;
 import clickledger.server.http.FakeCluster;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,23 @@ class TokenTableTest {
                 .filteredOn(token -> token.revoked() != null)
                 .extracting(Token::name)
                 .containsExactly("edge", "admin");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the revoked tokens")
+    void theLastOperatorsLostRevocationHoldsOnceThereIsAnother() {
+        RevokeAgain again = new RevokeAgain("admin", new Token.Act(0, "heir"), ADMIN_SHA_256);
+        CompletableFuture<Done> first = control.send(again);
+        control.ask(OPS);
+
+        // A node repeats only what was refused.
+        if (first.isCompletedExceptionally()) {
+            control.ask(again);
+        }
+
+        assertThat(control.ask(new ReadChanges(0, true)).tokens())
+                .as("the revoked tokens")
+                .anyMatch(token -> token.name().equals("admin") && token.revoked() != null);
     }
 
     @Test
