@@ -4,6 +4,7 @@ import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.ManualCluster;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -107,6 +108,43 @@ class ConsoleMoneyTest {
         browser.click("Enter the credit");
         browser.seesInCard("New entry", "Entered:", "a credit of 2.00");
         assertThat(microsOf(44)).containsExactly(10_000_000L, 2_000_000L);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the form after an entry that was not stored")
+    void anEntryThatNeverArrivedIsNotConfirmedByTheOneBefore() {
+        enter(61, "3");
+        browser.seesInCard("New entry", "Entered:");
+        browser.script("""
+                const real = fetch;
+                window.fetch = (url, request) => request.method !== 'POST' ? real(url, request)
+                    : Promise.reject(new TypeError('down'))""");
+        enter(61, "3");
+        browser.sees(UNKNOWN);
+        browser.reload();
+        browser.seesInCard("New entry", "Advertiser id");
+        browser.awaitLoaded();
+
+        assertThat(browser.textOfCard("New entry"))
+                .as("the form after an entry that was not stored")
+                .doesNotContain("Entered:");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the list after a repeat")
+    void aRepeatListsTheEntryThatWasStored() {
+        browser.open("/credits?advertiser_id=62");
+        browser.reload();
+        browser.seesInCard("Entries, oldest first", "No credits or charges");
+        enterWithNoAnswer(62, "500");
+        browser.click("Enter");
+        browser.click("Enter the credit");
+        browser.seesInCard("New entry", "counts once");
+        browser.awaitLoaded();
+
+        assertThat(browser.textOfCard("Entries, oldest first"))
+                .as("the list after a repeat")
+                .contains("500.00");
     }
 
     @Test
