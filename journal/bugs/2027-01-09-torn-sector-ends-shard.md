@@ -1,9 +1,9 @@
-# A torn last sector of the log ends a shard (open)
+# A torn last sector of the log ended a shard
 
 **Found by** the independent check of the disks and the operator's tools, from a lead of the review of 0.4.0.
 
 **Promise.** Power loss loses nothing, even on all nodes at once, and the cluster resumes with no operator. The manual asks only for a disk that honours `fsync`.
-That a sector is written whole or not at all is assumed in `internals/disks.md` alone.
+That a sector is written whole or not at all was assumed in `internals/disks.md` alone.
 
 **It takes** a power cut during a write, on disks that can leave a sector half written, at most of a shard's replicas. Most disks don't do that to 512 bytes.
 But the replicas write the same entry at the same moment, and are often on the same model of disk. The check made the torn state by editing the files, and cut no real power.
@@ -16,16 +16,32 @@ But the replicas write the same entry at the same moment, and are often on the s
 | Two | The shard is down until `lost-disks-are-gone`. The third log then had all 300 |
 | None, with the write lost whole | It resumes, with all 300 |
 
-**Cause.** `Sectors.Writer.sync` ends with a sector that is not full, and the next write replaces it in place. So unconfirmed writes put confirmed records at risk.
-`Sectors.scan` drops all of a sector whose trailer fails its checksum, though each record has a checksum of its own, and `ShardLogs.believeOrRetire` then retires the whole log.
-`ForcedReconfiguration.revive` compares only the current logs, and needs one that names voters. When all are new, it returns without a word.
+**Cause.** `Sectors.Writer.sync` ended with a sector that was not full, and the next write replaced it in place. Direct I/O made that the whole block of 4 KiB. So unconfirmed writes put confirmed records at risk.
+`Sectors.scan` also took every sector that failed its checksum for damage, even one that only the cut write had touched.
 
-**Suggested fix,** not tried.
+**Fix.**
 
-1. In a last sector that fails its checksum, keep the records that pass their own. Take the log as torn if it then covers its marks. It is in doubt after the reboot anyway.
-2. For disks that garble the whole block, begin each sync in a new 4 KiB block, or write the tail to two blocks in turn. The first costs about 2 KiB a sync.
-3. Let `lost-disks-are-gone` go on from the sound part of the best retired log, or from a checkpoint. By the code, that also matters if a lone survivor's log has one bad sector.
+- `LogWriter` fills the last block before each sync, and `DirectFile` no longer writes a full block again.
+- A bad sector ends the records, unless a later sync vouches for it. One flipped bit still counts as damage, even in the last sync.
+- The filler is a record that repeats the ballot, with zeros behind its body. 0.4.0 reads it as that, so there is no new format, no gate, and the way back stays open.
+- A sector that 0.4.0 tore is put back from its old checksum, so a cluster that it left stuck starts. Garbage in a file of 0.4.0 stays damage, because it may have held confirmed records.
 
-**Test.** `known-issues/operator/torn_sector_ends_shard.py`, in the resources of the system tests. `--two` gives the second row.
+**Not chosen,** and not built.
 
-**Expected to fail:** `TornSectorTest`.
+| option | why not |
+|---|---|
+| Only keep the records of a torn sector that pass their own checksums | A disk may garble the whole block. And over a recycled file, an old record can pass for a new one |
+| Write the tail to two blocks in turn | It wastes no room, but records would move while readers hold their offsets. It needs a new format, which protects nothing before `upgrade finish` |
+| Take an I/O error in the last block for a tear | An error that passes would cut confirmed records off on every node, since marks lag by a second |
+
+**Cost.** A sync takes 2 KiB more of its file on average, and an idle click log grows by 8 KiB a second. The disk writes no more than before, since it wrote whole blocks anyway. Trimming now counts 4 KiB for each entry, so
+that a log's size keeps its bounds; an idle one keeps a quarter as many entries. Garbage in the very last sync now looks torn, and is caught by the marks, as a lost sector there always was.
+
+**What is left.**
+
+- A disk whose torn block gives an I/O error still costs that log its vote, and `lost-disks-are-gone` can't go on from a retired log.
+- A tear that leaves exactly one wrong bit counts as damage.
+- Plain segments, which are written until the upgrade from 0.3.0 is finished, have their last block written again. So do file systems with blocks over 4 KiB.
+
+**Tests.** `TornSectorTest` garbles every block that a write changes, and tears a file of 0.4.0 at each byte. The simulated disk now garbles or half writes a block in half of its power cuts, so `LogCrashTest`,
+`LogRecoveryTest` and the random schedules have tears. `RecycledRecoveryTest` demanded that garbage in the last sync be damage, which no log that survives a tear can do. It now demands that the log then misses its mark.

@@ -293,7 +293,7 @@ public final class RaftMember {
         OptionalLong point = disk.trimPoint(Math.min(checkpointIndex, log().commitIndex()));
         while (point.isPresent()
                 && point.getAsLong() > log().baseIndex()
-                && log().bytesBetween(point.getAsLong(), log().lastIndex()) < keepBytes) {
+                && roomAfter(point.getAsLong()) < keepBytes) {
             point = disk.trimPoint(point.getAsLong() - 1);
         }
         long index = point.orElse(-1);
@@ -303,6 +303,13 @@ public final class RaftMember {
                 raft.trim(index);
             });
         }
+    }
+
+    /** What the later entries take on disk, if each had a sync of its own. */
+    private long roomAfter(long index) {
+        long lastIndex = log().lastIndex();
+        return log().bytesBetween(index, lastIndex)
+                + (lastIndex - index) * Math.max(0, disk.syncBytes() - Log.ENTRY_BYTES);
     }
 
     public void fail(Throwable cause) {

@@ -77,6 +77,9 @@ final class LogWriter implements Closeable {
 
     void sync() throws IOException {
         if (file != null && state.segments.getLast().syncedRecords < fileRecords) {
+            if (state.segments.getLast().isInSectors) {
+                fillBlock(file);
+            }
             file.sync();
             state.segments.getLast().syncedRecords = fileRecords;
             unsyncedPayloads.forEach(placed -> placed.payload().storedAt(placed.place()));
@@ -103,9 +106,21 @@ final class LogWriter implements Closeable {
         state.apply(record);
     }
 
+    /** The next write must not touch a block with synced records, since a power cut can spoil all of a block that is being written. */
+    private void fillBlock(Disk.Appender open) throws IOException {
+        int unitBytes = Sectors.recordBytesIn(folder.disk().tearBytes());
+        if (fileBytes % unitBytes != 0) {
+            LogRecord.Ballot unchanged = new LogRecord.Ballot(state.ballot);
+            write(RecordFormat.filler(unchanged, fileBytes, unitBytes), open);
+            state.apply(unchanged);
+        }
+    }
+
     private boolean fits(RecordFormat.Encoded record) {
         int recordBytes = fileBytes + record.sizeBytes();
-        return (state.segments.getLast().isInSectors ? Sectors.fileBytes(recordBytes) : recordBytes)
+        return (state.segments.getLast().isInSectors
+                        ? Sectors.fileBytes(recordBytes + RecordFormat.FILLER_BYTES)
+                        : recordBytes)
                 <= layout.segmentBytes();
     }
 
@@ -121,7 +136,7 @@ final class LogWriter implements Closeable {
         }
         OptionalLong spare = inSectors ? spares.takeAfter(lastNumber) : OptionalLong.empty();
         Segment segment = new Segment(folder, spare.orElseGet(spares::newNumber), inSectors, true, onDamage);
-        Disk.SectorAppender opened = spare.isPresent()
+        Disk.Appender opened = spare.isPresent()
                 ? folder.disk().recycle(segment.path())
                 : folder.disk().append(segment.path());
         Disk.Appender open = inSectors ? new Sectors.Writer(opened, segment.number) : opened;

@@ -197,6 +197,11 @@ public final class PhysicalLog implements RaftLog {
     }
 
     @Override
+    public int syncBytes() {
+        return folder.disk().tearBytes();
+    }
+
+    @Override
     public long unsyncedForMs() {
         Long sinceMs = unsyncedSinceMs.peek();
         return sinceMs == null ? 0 : loop.elapsedMs() - sinceMs;

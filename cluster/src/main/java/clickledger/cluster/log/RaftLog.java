@@ -31,6 +31,9 @@ public interface RaftLog {
     /** Starts a write, whose payloads are {@link LogPayload}s. Those that come during one sync share the next. */
     void write(Write write);
 
+    /** The least room that a sync takes. */
+    int syncBytes();
+
     /** For how long the oldest write that is not durable has waited, or zero. */
     long unsyncedForMs();
 

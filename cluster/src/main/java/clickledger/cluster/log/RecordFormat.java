@@ -26,6 +26,9 @@ final class RecordFormat {
     static final int HEAD_BYTES = 1 + Integer.BYTES;
     static final int TAIL_BYTES = 2 * Integer.BYTES + 1;
 
+    /** What a {@link #filler} needs, with a ballot that has a vote. */
+    static final int FILLER_BYTES = HEAD_BYTES + 2 * (Long.BYTES + Integer.BYTES) + TAIL_BYTES;
+
     /** Where a command's payload begins in its record. */
     static final int PAYLOAD_OFFSET = HEAD_BYTES + 2 * Long.BYTES;
 
@@ -124,6 +127,17 @@ final class RecordFormat {
                 : NO_PAYLOAD;
         ByteBuffer.wrap(head).put(kindOf(record)).putInt(head.length - HEAD_BYTES + payload.length);
         return new Encoded(head, payload);
+    }
+
+    /**
+     * Repeats the ballot, which changes nothing, in a record that ends at a multiple of {@code unitBytes}. No reader looks at the zeros
+     * that lengthen its body.
+     */
+    static Encoded filler(LogRecord.Ballot ballot, int start, int unitBytes) throws IOException {
+        Encoded plain = encode(ballot);
+        byte[] zeros = new byte[Math.floorMod(-start - plain.sizeBytes(), unitBytes)];
+        ByteBuffer.wrap(plain.head()).putInt(1, plain.head().length - HEAD_BYTES + zeros.length);
+        return new Encoded(plain.head(), zeros);
     }
 
     /** Where the record at {@code start} says that it ends, which may be past the end of the bytes. */

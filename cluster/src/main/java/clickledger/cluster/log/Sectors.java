@@ -6,11 +6,12 @@ import clickledger.cluster.machine.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
- * How a file that may be recycled holds its records. A power cut keeps or loses each sector whole, so each ends in a trailer that
- * tells by itself whether the sector is new, old or damaged:
+ * How a file that may be recycled holds its records. A power cut keeps, loses or tears each sector that is being written, so each
+ * ends in a trailer that tells by itself whether the sector is new, old or unsound:
  *
  * <ul>
  *   <li>the file's generation, which is its number, and the sector's place in it;
@@ -18,6 +19,9 @@ import java.util.zip.CRC32C;
  *   <li>how many bytes of records were synced before it was written. Records that end sooner have lost a write;
  *   <li>a CRC-32C of the whole sector.
  * </ul>
+ *
+ * <p>Each sync fills its last {@link Disk#tearBytes block}, so a tear spoils nothing that was synced. Release 0.4.0 ended a sync within
+ * a sector, and wrote that again with the next.
  */
 final class Sectors {
     /** What a full sector holds. */
@@ -42,7 +46,8 @@ final class Sectors {
     private enum Kind {
         OWN,
         OLD,
-        DAMAGED
+        MISPLACED,
+        UNSOUND
     }
 
     private Sectors() {}
@@ -52,34 +57,48 @@ final class Sectors {
         return (recordBytes / RECORD_BYTES + 1) * SECTOR_BYTES;
     }
 
+    /** How many bytes of records a block holds. */
+    static int recordBytesIn(int blockBytes) {
+        return blockBytes / SECTOR_BYTES * RECORD_BYTES;
+    }
+
     static Scan scan(byte[] file, long generation) {
         ByteBuffer fields = ByteBuffer.wrap(file);
         int recordBytes = 0;
         int syncedBytes = 0;
         boolean ended = false;
         boolean damaged = false;
+        boolean torn = false;
+        boolean rewritten = false;
         boolean used = false;
         boolean reusable = file.length % SECTOR_BYTES == 0;
         for (int at = 0; at + SECTOR_BYTES <= file.length; at += SECTOR_BYTES) {
             Kind kind = kindOf(file, fields, at, generation);
+            reusable &= kind == Kind.OWN || kind == Kind.OLD;
             int usedBytes = kind == Kind.OWN ? fields.getShort(at + USED) : 0;
+            if (kind == Kind.UNSOUND && !ended) {
+                OptionalInt before = usedBeforeItWasRewritten(file, at, generation);
+                kind = before.isPresent() ? Kind.OWN : kind;
+                usedBytes = before.orElse(0);
+            }
             if (kind == Kind.OWN) {
                 used = true;
                 syncedBytes = Math.max(syncedBytes, fields.getInt(at + SYNCED));
+                rewritten |= fields.getInt(at + SYNCED) % RECORD_BYTES != 0;
             }
-            reusable &= kind != Kind.DAMAGED;
             if (!ended) {
                 recordBytes += usedBytes;
                 ended = usedBytes < RECORD_BYTES;
-                damaged = kind == Kind.DAMAGED;
+                torn = kind == Kind.UNSOUND;
+                damaged = kind == Kind.MISPLACED || (torn && hasFlippedBit(file, at, generation));
             }
         }
-        return new Scan(recordBytes, damaged || syncedBytes > recordBytes, used, reusable);
+        return new Scan(recordBytes, damaged || (torn && rewritten) || syncedBytes > recordBytes, used, reusable);
     }
 
     /**
      * The bytes before each trailer, up to the first sector of another generation or place. The caller checks the records, and
-     * this checks no sector: the writer may be replacing the last one, and then only the bytes that stay can be relied on.
+     * this checks no sector: one that was torn as it was written again still has its earlier records.
      *
      * @param firstPlace which sector of its file the first is
      */
@@ -99,10 +118,47 @@ final class Sectors {
     }
 
     private static Kind kindOf(byte[] file, ByteBuffer fields, int at, long generation) {
-        if (fields.getInt(at + CHECKSUM) != checksum(file, at) || !isAt(at / SECTOR_BYTES, fields, at)) {
-            return SegmentScan.isZeros(file, at, at + SECTOR_BYTES) ? Kind.OLD : Kind.DAMAGED;
+        if (!isSound(file, at)) {
+            return SegmentScan.isZeros(file, at, at + SECTOR_BYTES) ? Kind.OLD : Kind.UNSOUND;
+        }
+        if (!isAt(at / SECTOR_BYTES, fields, at)) {
+            return Kind.MISPLACED;
         }
         return isOf(generation, fields, at) ? Kind.OWN : Kind.OLD;
+    }
+
+    /** Rot, which is told from a tear so that it is noticed even in the last sync. */
+    private static boolean hasFlippedBit(byte[] file, int at, long generation) {
+        byte[] trial = Arrays.copyOfRange(file, at, at + SECTOR_BYTES);
+        for (int bit = 0; bit < SECTOR_BYTES * Byte.SIZE; bit++) {
+            byte flip = (byte) (1 << bit % Byte.SIZE);
+            trial[bit / Byte.SIZE] ^= flip;
+            if (isSound(trial, 0)) {
+                return isOf(generation, ByteBuffer.wrap(trial), 0);
+            }
+            trial[bit / Byte.SIZE] ^= flip;
+        }
+        return false;
+    }
+
+    /** For a sector that 0.4.0 was writing again. If the write stopped short of the checksum, that shows what the sector had. */
+    private static OptionalInt usedBeforeItWasRewritten(byte[] file, int at, long generation) {
+        byte[] trial = Arrays.copyOfRange(file, at, at + SECTOR_BYTES);
+        ByteBuffer fields = ByteBuffer.wrap(trial);
+        if (isOf(generation, fields, 0) && isAt(at / SECTOR_BYTES, fields, 0)) {
+            for (int usedBytes = RECORD_BYTES - 1; usedBytes >= 0; usedBytes--) {
+                trial[usedBytes] = 0;
+                fields.putShort(USED, (short) usedBytes);
+                if (isSound(trial, 0)) {
+                    return OptionalInt.of(usedBytes);
+                }
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    private static boolean isSound(byte[] sectors, int at) {
+        return ByteBuffer.wrap(sectors).getInt(at + CHECKSUM) == checksum(sectors, at);
     }
 
     private static boolean isOf(long generation, ByteBuffer sectors, int at) {
@@ -119,19 +175,17 @@ final class Sectors {
         return (int) crc.getValue();
     }
 
-    /** Each sync ends with a sector that is not full, and the next write replaces that. */
+    /** Writes each sector once, when it is full. */
     static final class Writer implements Disk.Appender {
-        private final Disk.SectorAppender file;
+        private final Disk.Appender file;
         private final byte[] sector = new byte[SECTOR_BYTES];
         private final ByteBuffer trailer = ByteBuffer.wrap(sector);
         private int place;
         private int usedBytes;
-        private int syncedBytes;
-        private boolean replacesLast;
 
-        Writer(Disk.SectorAppender file, long generation) {
+        Writer(Disk.Appender file, long generation) {
             this.file = file;
-            trailer.putInt(GENERATION, (int) generation);
+            trailer.putInt(GENERATION, (int) generation).putShort(USED, (short) RECORD_BYTES);
         }
 
         @Override
@@ -142,7 +196,8 @@ final class Sectors {
                 done += count;
                 usedBytes += count;
                 if (usedBytes == RECORD_BYTES) {
-                    writeSector();
+                    trailer.putShort(PLACE, (short) place).putInt(CHECKSUM, checksum(sector, 0));
+                    file.write(sector);
                     place++;
                     usedBytes = 0;
                 }
@@ -151,28 +206,16 @@ final class Sectors {
 
         @Override
         public void sync() throws IOException {
-            Arrays.fill(sector, usedBytes, RECORD_BYTES, (byte) 0);
-            writeSector();
-            replacesLast = true;
+            if (usedBytes != 0) {
+                throw new IllegalStateException("a sync must end with a full sector");
+            }
             file.sync();
-            syncedBytes = place * RECORD_BYTES + usedBytes;
+            trailer.putInt(SYNCED, place * RECORD_BYTES);
         }
 
         @Override
         public void close() throws IOException {
             file.close();
-        }
-
-        private void writeSector() throws IOException {
-            if (replacesLast) {
-                file.rewindSector();
-                replacesLast = false;
-            }
-            trailer.putShort(PLACE, (short) place)
-                    .putShort(USED, (short) usedBytes)
-                    .putInt(SYNCED, syncedBytes)
-                    .putInt(CHECKSUM, checksum(sector, 0));
-            file.write(sector);
         }
     }
 }

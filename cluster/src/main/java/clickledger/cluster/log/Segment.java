@@ -132,7 +132,7 @@ final class Segment {
         } catch (UnreadableException e) {
             if (isInSectors
                     && scanHead()
-                            .filter(head -> !head.isUsed() && !head.isDamaged())
+                            .filter(head -> !head.isUsed() && head.isReusable())
                             .isPresent()) {
                 return Content.OF_SPARE;
             }
@@ -178,12 +178,10 @@ final class Segment {
             if (starts.size() < expected) {
                 throw damaged("a record fails its checksum");
             }
-            if (isInSectors && expected > 0) {
-                long synced = RecordFormat.end(records, starts.get(expected - 1));
-                long settled = mayChange ? synced - synced % Sectors.RECORD_BYTES : synced;
-                if (Sectors.scan(file, number).recordBytes() < settled) {
-                    throw damaged("a sector fails its checksum");
-                }
+            if (isInSectors
+                    && expected > 0
+                    && Sectors.scan(file, number).recordBytes() < RecordFormat.end(records, starts.get(expected - 1))) {
+                throw damaged("a sector fails its checksum");
             }
             return file.length;
         } catch (IOException e) {

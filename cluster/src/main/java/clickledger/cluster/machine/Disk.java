@@ -34,19 +34,13 @@ public interface Disk {
 
     /**
      * A file that is written from start to end, by one thread at a time. Zeros, or what it held before, may follow what was
-     * written. A power cut keeps or loses each sector that was not synced.
+     * written. A power cut keeps or loses each sector that was not synced, and may spoil a {@link #tearBytes block} that has one.
      */
     interface Appender extends Closeable {
         void write(byte[] bytes) throws IOException;
 
         /** Makes all that was written durable, and the file's name too. */
         void sync() throws IOException;
-    }
-
-    /** An appender whose last sector can be written again. */
-    interface SectorAppender extends Appender {
-        /** Just after a sync that ended with a whole sector: the next write replaces that sector. */
-        void rewindSector();
     }
 
     /** A file that is changed in place. A write outlives the process at once, and a power cut once it is synced. */
@@ -56,8 +50,11 @@ public interface Disk {
         void sync() throws IOException;
     }
 
-    /** The unit that a power cut keeps or loses whole. */
+    /** The least that a disk writes. */
     int SECTOR_BYTES = 512;
+
+    /** The size of a block, all of which a power cut can spoil while a byte of it is being written. It is a multiple of the sector. */
+    int tearBytes();
 
     /** A small file, whole, or nothing if there is none. */
     Optional<byte[]> read(String path) throws IOException;
@@ -78,10 +75,10 @@ public interface Disk {
     void truncate(String path) throws IOException;
 
     /** Creates a file in a folder that exists. */
-    SectorAppender append(String path) throws IOException;
+    Appender append(String path) throws IOException;
 
     /** Writes over a file whose name is durable. It gets no shorter. */
-    SectorAppender recycle(String path) throws IOException;
+    Appender recycle(String path) throws IOException;
 
     /** Opens a file that exists. */
     Overwriter overwrite(String path) throws IOException;

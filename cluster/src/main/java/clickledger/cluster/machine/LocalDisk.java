@@ -129,13 +129,19 @@ public final class LocalDisk implements Disk {
         sync(path);
     }
 
+    /** The physical sector of today's disks, and the least that direct I/O writes here. */
     @Override
-    public SectorAppender append(String path) throws IOException {
+    public int tearBytes() {
+        return 4096;
+    }
+
+    @Override
+    public Appender append(String path) throws IOException {
         return new DirectAppender(resolve(path), false);
     }
 
     @Override
-    public SectorAppender recycle(String path) throws IOException {
+    public Appender recycle(String path) throws IOException {
         return new DirectAppender(resolve(path), true);
     }
 
@@ -337,7 +343,7 @@ public final class LocalDisk implements Disk {
         return path.resolveSibling("");
     }
 
-    private final class DirectAppender implements SectorAppender {
+    private final class DirectAppender implements Appender {
         private final Path path;
         private final ByteBuffer buffer = takeBuffer();
         private final DirectFile file;
@@ -358,11 +364,6 @@ public final class LocalDisk implements Disk {
         @Override
         public void write(byte[] bytes) throws IOException {
             file.write(bytes);
-        }
-
-        @Override
-        public void rewindSector() {
-            file.rewind(SECTOR_BYTES);
         }
 
         @Override

@@ -30,7 +30,8 @@ class RecycledRecoveryTest {
 
     /** The last file after one of its syncs, and how many entries the log had ever had by then. */
     private record Version(byte[] file, int recordBytes, int entries, Mark mark) {
-        int lastSector() {
+        /** Where the next sync begins. */
+        int sectors() {
             return recordBytes / Sectors.RECORD_BYTES;
         }
 
@@ -94,12 +95,13 @@ class RecycledRecoveryTest {
     @Test
     void anySubsetOfTheLastSyncsSectorsIsAnUnfinishedWriteThatNeverComesBack() throws IOException {
         Version before = versions.get(versions.size() - 2);
-        int first = before.lastSector();
-        int count = last.lastSector() - first + 1;
+        int first = before.sectors();
+        int count = last.sectors() - first;
         for (int lost = 0; lost < 1 << count; lost++) {
             byte[] torn = last.file();
             for (int i = 0; i < count; i++) {
-                torn = (lost >> i & 1) == 0 ? torn : with(torn, first + i, before.sector(first + i));
+                byte[] instead = random.nextBoolean() ? before.sector(first + i) : garbage();
+                torn = (lost >> i & 1) == 0 ? torn : with(torn, first + i, instead);
             }
             SimulatedDisk cut = diskWith(torn);
 
@@ -113,15 +115,14 @@ class RecycledRecoveryTest {
     }
 
     @Test
-    void aFlippedBitGarbageOrAMisplacedSectorIsDamageAlsoInTheLastSync() throws IOException {
-        for (int place = 0; place <= last.lastSector(); place++) {
+    void aFlippedBitOrAMisplacedSectorIsDamageAlsoInTheLastSync() throws IOException {
+        for (int place = 0; place < last.sectors(); place++) {
             for (int from : List.of(0, Sectors.RECORD_BYTES)) {
                 byte[] flipped = last.sector(place);
                 flipped[random.nextInt(from, SECTOR_BYTES)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
                 assertDamaged(with(last.file(), place, flipped));
             }
-            assertDamaged(with(last.file(), place, garbage()));
-            for (int other = 0; other <= last.lastSector(); other++) {
+            for (int other = 0; other < last.sectors(); other++) {
                 if (other != place) {
                     assertDamaged(with(last.file(), place, last.sector(other)));
                 }
@@ -130,10 +131,10 @@ class RecycledRecoveryTest {
     }
 
     @Test
-    void aLostWriteIsDamageIfALaterSyncWroteBehindItAndOtherwiseMissesTheMark() throws IOException {
-        int lastSyncBegan = versions.get(versions.size() - 2).lastSector();
+    void aLostWriteOrGarbageIsDamageIfALaterSyncWroteBehindItAndOtherwiseMissesTheMark() throws IOException {
+        int lastSyncBegan = versions.get(versions.size() - 2).sectors();
         for (int place = 0; place * Sectors.RECORD_BYTES < last.recordBytes(); place++) {
-            List<byte[]> earlier = new ArrayList<>(List.of(new byte[SECTOR_BYTES]));
+            List<byte[]> earlier = new ArrayList<>(List.of(new byte[SECTOR_BYTES], garbage()));
             for (Version version : versions) {
                 earlier.add(version.sector(place));
             }
@@ -160,7 +161,7 @@ class RecycledRecoveryTest {
 
     @Test
     void rotBehindTheRecordsDoesNoHarmAndTheFileIsNotRecycled() throws IOException {
-        SimulatedDisk rotten = diskWith(with(last.file(), last.lastSector() + 1, garbage()));
+        SimulatedDisk rotten = diskWith(with(last.file(), last.sectors(), garbage()));
         TestLog next = new TestLog(rotten, Base.EMPTY, 2, LAYOUT);
         assertThat(assertMakesNothingUp(next, written)).isEqualTo(entries.size());
         List<String> steps = new ArrayList<>();
@@ -248,7 +249,7 @@ class RecycledRecoveryTest {
     private void assertDamagedOrShort(byte[] file) throws IOException {
         try {
             TestLog next = new TestLog(diskWith(file), Base.EMPTY, 2, LAYOUT);
-            assertThat(assertMakesNothingUp(next, written)).isLessThan(entries.size());
+            assertThat(assertMakesNothingUp(next, written)).isLessThanOrEqualTo(entries.size());
             assertThat(next.log.runs().covers(last.mark())).isFalse();
         } catch (UnreadableException damage) {
             assertThat(damage).hasMessageContaining(path);

@@ -164,8 +164,9 @@ class SpareFilesTest {
                                 HexFormat.of().formatHex(file, at + Sectors.RECORD_BYTES, at + Disk.SECTOR_BYTES)))
                 .containsExactly(
                         "00000001000001f0000000005dbeeeee",
-                        "00000001000101f00000028c18f62b92",
-                        "00000001000200be0000028c523867d1");
+                        "00000001000101f0000000009d2a470a",
+                        "00000001000201f0000003e0561cc83e",
+                        "00000001000301f0000003e06446a1d5");
     }
 
     private void assertDamageToTheNextFileIsFound(TestLog log) throws IOException {
@@ -180,7 +181,7 @@ class SpareFilesTest {
         return Segment.pathInSectors("log", number);
     }
 
-    /** Each entry takes a file. */
+    /** Each entry takes a file, and leaves a sector for the trim. */
     private void fillAndTrim(TestLog log, int files) {
         for (int i = 0; i < files; i++) {
             log.append(nextIndex++, command(1, 1500));
@@ -190,6 +191,6 @@ class SpareFilesTest {
     }
 
     private TestLog open() throws IOException {
-        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(2048, () -> isUpgraded));
+        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(2560, () -> isUpgraded));
     }
 }

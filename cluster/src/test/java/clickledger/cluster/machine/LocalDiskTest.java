@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.io.FileStore;
+import clickledger.storage.disk.DirectFile;
 import clickledger.testkit.DiskTrace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,35 +51,31 @@ class LocalDiskTest {
     }
 
     @Test
-    void aRecycledFileSyncsNoFolderKeepsItsLengthAndHasItsLastSectorReplaced() throws IOException {
-        byte[] expected = new byte[20 * Disk.SECTOR_BYTES];
+    void aRecycledFileSyncsNoFolderKeepsItsLengthAndHasNoFullBlockWrittenAgain() throws IOException {
+        int blockBytes = DirectFile.blockBytes(root);
+        byte[] expected = new byte[20 * blockBytes];
         disk.replace("a/log", expected);
-        try (Disk.SectorAppender log = disk.recycle("a/log")) {
-            new Random(1).nextBytes(expected);
-            Arrays.fill(expected, 17 * Disk.SECTOR_BYTES, expected.length, (byte) 0);
+        new Random(1).nextBytes(expected);
+        Arrays.fill(expected, 17 * blockBytes, expected.length, (byte) 0);
+        try (Disk.Appender log = disk.recycle("a/log")) {
             List<String> steps = DiskTrace.of(root, () -> {
-                for (int at = 0; at < 17 * Disk.SECTOR_BYTES; at += Disk.SECTOR_BYTES) {
-                    log.write(new byte[Disk.SECTOR_BYTES]);
+                for (int at = 0; at < 16 * blockBytes; at += blockBytes) {
+                    log.write(Arrays.copyOfRange(expected, at, at + blockBytes));
                     log.sync();
-                    log.rewindSector();
-                    log.write(Arrays.copyOfRange(expected, at, at + Disk.SECTOR_BYTES));
                 }
-                log.sync();
             });
+            assertThat(steps).hasSize(2 * 16).containsOnly("write a/log", "sync a/log");
 
-            assertThat(steps).hasSize(2 * 18).containsOnly("write a/log", "sync a/log");
+            // Writing the synced block again would undo this.
+            try (Disk.Overwriter other = disk.overwrite("a/log")) {
+                expected[16 * blockBytes - 1]++;
+                other.write(16 * blockBytes - 1, new byte[] {expected[16 * blockBytes - 1]});
+                other.sync();
+            }
+            log.write(Arrays.copyOfRange(expected, 16 * blockBytes, 17 * blockBytes));
+            log.sync();
         }
         assertThat(disk.readUncached("a/log", 0, Integer.MAX_VALUE)).isEqualTo(expected);
-    }
-
-    @Test
-    void closingAfterARewindCutsOffNothingThatWasSynced() throws IOException {
-        try (Disk.SectorAppender log = disk.append("a/log")) {
-            log.write(new byte[Disk.SECTOR_BYTES]);
-            log.sync();
-            log.rewindSector();
-        }
-        assertThat(disk.sizeBytes("a/log")).isEqualTo(Disk.SECTOR_BYTES);
     }
 
     @Test

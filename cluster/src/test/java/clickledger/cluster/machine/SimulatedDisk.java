@@ -44,6 +44,7 @@ public final class SimulatedDisk implements Disk {
     private long replacements;
     private long uncachedBytesRead;
     private boolean off;
+    private int tearBytes = SECTOR_BYTES;
     private long freeBytes = FREE_BYTES;
     private Predicate<String> failsRead = _ -> false;
     private double readErrorRate;
@@ -76,10 +77,22 @@ public final class SimulatedDisk implements Disk {
         stepsToPowerCut = 0;
     }
 
-    /** Loses or tears what was not synced. The disk is usable at once. */
+    /**
+     * Loses what was not synced, in part or whole. In a log's file in sectors it may also spoil a block that was being written. The disk
+     * is usable at once.
+     */
     public void cutPower() {
         files.values().removeIf(file -> !file.named && random.nextBoolean());
-        files.values().forEach(file -> file.cutPower(random));
+        files.forEach((path, file) -> file.cutPower(random, path.endsWith(".v2") ? tearBytes : 0));
+    }
+
+    public void setTearBytes(int bytes) {
+        tearBytes = bytes;
+    }
+
+    @Override
+    public int tearBytes() {
+        return tearBytes;
     }
 
     /** What {@link #freeBytes} says from now on. At zero, all that needs room fails. */
@@ -210,6 +223,7 @@ public final class SimulatedDisk implements Disk {
     /** What a reader sees now, all of it durable. It is cheap, since files share their bytes until one changes. */
     public SimulatedDisk copy() {
         SimulatedDisk copy = new SimulatedDisk(random);
+        copy.tearBytes = tearBytes;
         copy.putBack(this);
         return copy;
     }
@@ -272,7 +286,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public SectorAppender append(String path) throws IOException {
+    public Appender append(String path) throws IOException {
         if (exists(path)) {
             throw new FileAlreadyExistsException(path);
         }
@@ -284,15 +298,15 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public SectorAppender recycle(String path) throws IOException {
+    public Appender recycle(String path) throws IOException {
         mayFail();
         SimulatedFile file = existing(path);
         file.recycle();
         return appender(path, file);
     }
 
-    private SectorAppender appender(String path, SimulatedFile file) {
-        return new SectorAppender() {
+    private Appender appender(String path, SimulatedFile file) {
+        return new Appender() {
             private int position;
 
             @Override
@@ -300,11 +314,6 @@ public final class SimulatedDisk implements Disk {
                 requireRoom();
                 file.write(position, bytes);
                 position += bytes.length;
-            }
-
-            @Override
-            public void rewindSector() {
-                position -= SECTOR_BYTES;
             }
 
             @Override

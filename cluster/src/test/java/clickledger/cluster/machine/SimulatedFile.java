@@ -126,8 +126,13 @@ final class SimulatedFile {
         bytes[offset] ^= (byte) (1 << bit);
     }
 
-    /** Keeps all, some or none of the sectors that were not synced, and any length from the synced one on. */
-    void cutPower(RandomGenerator random) {
+    /**
+     * Keeps all, some or none of the sectors that were not synced, and any length from the synced one on.
+     *
+     * @param tornBytes the size of a block that it may spoil, with whatever was synced in it, or 0
+     */
+    void cutPower(RandomGenerator random, int tornBytes) {
+        int writeEnd = writtenTo;
         writtenTo = lastSyncTo;
         int syncedSize = unsyncedFrom + syncedTail.length;
         if (unsyncedFrom < size) {
@@ -146,12 +151,29 @@ final class SimulatedFile {
                 int sectors = random.nextInt(syncedSize / SECTOR_BYTES, size / SECTOR_BYTES + 3);
                 resize(Math.max(syncedSize, sectors * SECTOR_BYTES));
             }
-            if (Arrays.equals(read(unsyncedFrom, size), Arrays.copyOf(syncedTail, size - unsyncedFrom))) {
-                // A write that has left no trace is no later sync.
+            byte[] before = Arrays.copyOf(syncedTail, size - unsyncedFrom);
+            if (tornBytes > 0 && unsyncedFrom < Math.min(size, writeEnd) && random.nextBoolean()) {
+                int block = random.nextInt(unsyncedFrom, Math.min(size, writeEnd)) / tornBytes * tornBytes;
+                int end = Math.min(size, block + tornBytes);
+                tear(block, end, before, random);
+                int from = Math.max(block, unsyncedFrom);
+                System.arraycopy(bytes, from, before, from - unsyncedFrom, end - from);
+            }
+            if (Arrays.equals(read(unsyncedFrom, size), before)) {
+                // A write that has left no sound trace is no later sync.
                 unsyncedFrom = size;
             }
         }
         sync();
+    }
+
+    /** Leaves garbage, or a write that stopped at a word within the block. */
+    private void tear(int block, int end, byte[] before, RandomGenerator random) {
+        boolean garbles = random.nextBoolean();
+        int stop = random.nextInt(block, end) / Long.BYTES * Long.BYTES;
+        for (int at = garbles ? block : Math.max(stop, unsyncedFrom); at < end; at++) {
+            bytes[at] = garbles ? (byte) random.nextInt() : before[at - unsyncedFrom];
+        }
     }
 
     /** Also makes the array this file's own. */

@@ -16,8 +16,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * A file that is appended to with direct I/O, at a fifth of the CPU that the page cache takes. A sync pads the last
- * block with zeros, and the next writes that block again. Readers must go round the cache too, or it could keep the zeros.
+ * A file that is appended to with direct I/O, at a fifth of the CPU that the page cache takes. A sync that ends within a
+ * block pads it with zeros, and the next writes that block again. Readers must go round the cache too, or it could keep the zeros.
  */
 public final class DirectFile extends OutputStream {
     private static final int PIECE_BYTES = 1 << 20;
@@ -120,14 +120,9 @@ public final class DirectFile extends OutputStream {
     public void sync() throws IOException {
         boolean small = sizeBytes() - syncedBytes < SMALL_SYNC_BYTES;
         flush(small && sizeBytes() > paddedBytes ? PIECE_BYTES : blockBytes);
-        forget(Math.max(0, buffer.position() - 1) / blockBytes * blockBytes);
+        forget(buffer.position() / blockBytes * blockBytes);
         channel.force(false);
         syncedBytes = sizeBytes();
-    }
-
-    /** Steps back within the last block that was synced. */
-    public void rewind(int bytes) {
-        buffer.position(buffer.position() - bytes);
     }
 
     /** Makes the file durable at its true length. Nothing may be written afterwards. */
