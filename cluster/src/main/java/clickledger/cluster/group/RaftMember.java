@@ -291,9 +291,7 @@ public final class RaftMember {
     /** Trims the log up to a durable checkpoint at most, and keeps about {@code keepBytes} for slow followers. */
     public void trim(long checkpointIndex, long keepBytes) {
         OptionalLong point = disk.trimPoint(Math.min(checkpointIndex, log().commitIndex()));
-        while (point.isPresent()
-                && point.getAsLong() > log().baseIndex()
-                && roomAfter(point.getAsLong()) < keepBytes) {
+        while (point.isPresent() && point.getAsLong() > log().baseIndex() && roomAfter(point.getAsLong()) < keepBytes) {
             point = disk.trimPoint(point.getAsLong() - 1);
         }
         long index = point.orElse(-1);

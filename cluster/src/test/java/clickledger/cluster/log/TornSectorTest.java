@@ -76,8 +76,7 @@ class TornSectorTest {
     /** What 0.4.0 wrote for commands of 10, 20 and 400 bytes, each with its own sync. */
     private static byte[] ofLastRelease(int syncs) throws IOException {
         try (InputStream hex = TornSectorTest.class.getResourceAsStream("rewritten-" + syncs + ".hex")) {
-            return HexFormat.of()
-                    .parseHex(new String(hex.readAllBytes(), StandardCharsets.US_ASCII).replace("\n", ""));
+            return HexFormat.of().parseHex(new String(hex.readAllBytes(), StandardCharsets.US_ASCII).replace("\n", ""));
         }
     }
 }

@@ -63,6 +63,8 @@ public enum FormatGate {
     SPEND(3),
     /** The feed may begin at a time. */
     FEED_SINCE(3),
+    /** A cursor of the feed or of spend has a digest of its last publish, by which a lost history's is refused. */
+    MARKED_CURSORS(4),
     /** Counts by month or in another zone, and ads by day. */
     CALENDAR_READS(3),
     /** A period's running total, and what has changed after its seal. */

@@ -2,11 +2,15 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Cursors;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each ad's running total for one day, as a list in which an ad moves to the end whenever it changes. The order follows from
@@ -51,19 +55,37 @@ public final class SpendReads {
         }
     }
 
-    /** Fails with {@code OVERLOADED} if the shard has no room for the day's ads. */
+    /**
+     * Fails with {@code OVERLOADED} if the shard has no room for the day's ads.
+     *
+     * @param seen the {@link Spend#through} of the page that led to this place, if the reader has it
+     */
     @Format(value = "ledger.read-spend", since = 3)
-    public record ReadSpend(int day, Place after, int limit) implements Request<Spend> {}
+    public record ReadSpend(
+            int day,
+            Place after,
+            int limit,
+            @Since(4) @Nullable PublishMark seen) implements Request<Spend> {
+        public ReadSpend(int day, Place after, int limit) {
+            this(day, after, limit, null);
+        }
+    }
 
-    /** {@code watermarkMs} holds only if {@code caughtUp}, which says that nothing follows these ads yet. */
+    /**
+     * {@code watermarkMs} holds only if {@code caughtUp}, which says that nothing follows these ads yet.
+     *
+     * @param through the last publish in the totals. A node of 0.4.0 gives none
+     */
     @Format(value = "ledger.spend", since = 3)
-    public record Spend(long watermarkMs, List<AdSpend> ads, boolean caughtUp) {
+    public record Spend(long watermarkMs, List<AdSpend> ads, boolean caughtUp, PublishMark through) {
         /** The day is still being summed. That goes on only while someone asks again. */
-        public static final Spend UNFINISHED = new Spend(0, List.of(), false);
+        public static final Spend UNFINISHED = new Spend(0, List.of(), false, PublishMark.NONE);
+
+        private static final String MARKS = "spend";
 
         /** Its first ads. */
         public Spend cutTo(int count) {
-            return count >= ads.size() ? this : new Spend(watermarkMs, ads.subList(0, count), false);
+            return count >= ads.size() ? this : new Spend(watermarkMs, ads.subList(0, count), false, through);
         }
 
         /** Where to go on, if this answered a read after {@code asked}. */
@@ -74,12 +96,16 @@ public final class SpendReads {
 
         @JsonValue
         PackedPage packed() {
-            return new PackedPage(watermarkMs, PackedPage.pack(ads, AdSpend::write), null, caughtUp);
+            String mark = through.equals(PublishMark.NONE) ? null : Cursors.encode(MARKS, through);
+            return new PackedPage(watermarkMs, PackedPage.pack(ads, AdSpend::write), mark, caughtUp);
         }
 
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         static Spend of(PackedPage page) {
-            return new Spend(page.watermarkMs(), page.unpack(AdSpend::read), page.caughtUp());
+            PublishMark through = Optional.ofNullable(page.nextCursor())
+                    .flatMap(mark -> Cursors.decode(MARKS, mark, PublishMark.class))
+                    .orElse(PublishMark.NONE);
+            return new Spend(page.watermarkMs(), page.unpack(AdSpend::read), page.caughtUp(), through);
         }
     }
 }

@@ -9,6 +9,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -17,7 +18,8 @@ import java.util.Objects;
  * these records are in their checksums.
  *
  * <p>A cursor travels in the request line. A place is one number between two of its shard's slices, and six within one,
- * so the cursor stays short enough for any number of shards as long as few are {@link #mustStayAt within a slice}.
+ * and may have a digest besides. So the cursor stays short enough for any number of shards as long as few are
+ * {@link #mustStayAt within a slice}.
  *
  * @param nextShard whose turn it is
  */
@@ -28,13 +30,20 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
     private static final int MAX_WITHIN_SLICES = 8;
     private static final String PLACES = "feed entries";
     private static final int PLACE_NUMBERS = 6;
+    private static final int DIGEST = PLACE_NUMBERS;
 
     /** The form of a cursor that would be too long otherwise. Older releases don't know it. */
     record PackedFeedCursor(String clusterId, int nextShard, byte[] places) {}
 
+    /** The same with a digest after each place. */
+    record MarkedFeedCursor(String clusterId, int nextShard, byte[] places) {}
+
     public static FeedCursor of(String text) {
-        return Cursors.decode(PackedFeedCursor.class.getSimpleName(), text, PackedFeedCursor.class)
-                .map(packed -> new FeedCursor(packed.clusterId, packed.nextShard, unpack(packed.places)))
+        return Cursors.decode(MarkedFeedCursor.class.getSimpleName(), text, MarkedFeedCursor.class)
+                .map(packed -> new FeedCursor(packed.clusterId, packed.nextShard, unpack(packed.places, true)))
+                .or(() -> Cursors.decode(PackedFeedCursor.class.getSimpleName(), text, PackedFeedCursor.class)
+                        .map(packed ->
+                                new FeedCursor(packed.clusterId, packed.nextShard, unpack(packed.places, false))))
                 .orElseGet(() -> {
                     FeedCursor plain = Call.decodeCursor(text, FeedCursor.class);
                     return new FeedCursor(plain.clusterId, plain.nextShard, plain.places.map(Migration::feedPlace));
@@ -48,9 +57,15 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
 
     String text() {
         String plain = Objects.requireNonNull(Cursors.encode(this));
-        return plain.length() <= MAX_PLAIN_CHARACTERS
-                ? plain
-                : Objects.requireNonNull(Cursors.encode(new PackedFeedCursor(clusterId, nextShard, pack())));
+        if (plain.length() <= MAX_PLAIN_CHARACTERS) {
+            return plain;
+        }
+        boolean isMarked = places.values().stream().anyMatch(place -> numbersOf(place)[DIGEST] != 0);
+        byte[] packed = pack(isMarked);
+        return Objects.requireNonNull(Cursors.encode(
+                isMarked
+                        ? new MarkedFeedCursor(clusterId, nextShard, packed)
+                        : new PackedFeedCursor(clusterId, nextShard, packed)));
     }
 
     /** Whether this shard is to finish its slice before another has its turn. */
@@ -62,7 +77,7 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
                         > MAX_WITHIN_SLICES;
     }
 
-    private byte[] pack() {
+    private byte[] pack(boolean isMarked) {
         ByteWriter packed = new ByteWriter(places.values().size());
         for (String place : places.values()) {
             long[] numbers = numbersOf(place);
@@ -71,22 +86,26 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
             for (int i = 1; within && i < PLACE_NUMBERS; i++) {
                 packed.writeUnsigned(numbers[i]);
             }
+            if (isMarked) {
+                packed.writeUnsigned(numbers[DIGEST]);
+            }
         }
         return packed.toArray();
     }
 
-    private static ByShard<String> unpack(byte[] places) {
+    private static ByShard<String> unpack(byte[] places, boolean isMarked) {
         List<String> all = new ArrayList<>();
         try {
             for (ByteReader packed = new ByteReader(places); packed.hasMore(); ) {
-                long[] numbers = new long[PLACE_NUMBERS];
+                long[] numbers = new long[DIGEST + 1];
                 long first = packed.readUnsigned();
                 numbers[0] = first >>> 1;
                 numbers[1] = numbers[0];
                 for (int i = 1; (first & 1) == 1 && i < PLACE_NUMBERS; i++) {
                     numbers[i] = packed.readUnsigned();
                 }
-                all.add(Cursors.encode(PLACES, numbers));
+                numbers[DIGEST] = isMarked ? packed.readUnsigned() : 0;
+                all.add(Cursors.encode(PLACES, numbers[DIGEST] == 0 ? Arrays.copyOf(numbers, PLACE_NUMBERS) : numbers));
             }
         } catch (IndexOutOfBoundsException _) {
             throw invalid();
@@ -94,12 +113,13 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
         return ByShard.inIdOrder(all);
     }
 
-    /** The last publish that is read, the last of the slice that is being read, and the last entry read in that. */
+    /** The last publish that is read, the last of the slice that is being read, the last entry read in that, and the digest or 0. */
     private static long[] numbersOf(String place) {
         return place.isEmpty()
-                ? new long[PLACE_NUMBERS]
+                ? new long[DIGEST + 1]
                 : Cursors.decode(PLACES, place, long[].class)
-                        .filter(numbers -> numbers.length == PLACE_NUMBERS)
+                        .filter(numbers -> numbers.length == PLACE_NUMBERS || numbers.length == DIGEST + 1)
+                        .map(numbers -> Arrays.copyOf(numbers, DIGEST + 1))
                         .orElseThrow(FeedCursor::invalid);
     }
 

@@ -3,13 +3,13 @@ package clickledger.server.billing;
 import clickledger.core.io.Cursors;
 import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.SpendReads;
-import clickledger.core.ledger.SpendReads.Place;
 import clickledger.core.ledger.SpendReads.ReadSpend;
 import clickledger.core.ledger.SpendReads.Spend;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
+import clickledger.server.billing.SpendCursor.Position;
 import clickledger.server.http.Call;
 import clickledger.server.http.Gzip;
 import clickledger.server.http.Id;
@@ -79,18 +79,18 @@ public final class SpendRoute {
     private CompletableFuture<Reply> spend(Call call) {
         int day = call.period("day");
         int limit = call.limit();
-        ByShard<Place> places = places(call, day);
+        ByShard<Position> places = places(call, day);
         if (!node.allows(FormatGate.SPEND)) {
             throw Problem.conflict("spend can't be read until the upgrade is finished");
         }
         List<ShardId> shards = places.shards(ShardId.Kind.LEDGER);
         int behind =
-                (int) places.values().stream().filter(Place::isWithinPublish).count();
+                (int) places.values().stream().filter(Position::isWithinPublish).count();
         long startNs = System.nanoTime();
         ByShard<CompletableFuture<Spend>> answers = ByShard.of(shards, shard -> {
-            Place place = places.get(shard);
+            Position place = places.get(shard);
             int share = Math.ceilDiv(limit, place.isWithinPublish() ? behind : shards.size());
-            return ask(node.forCall(call), shard, new ReadSpend(day, place, share), startNs);
+            return ask(node.forCall(call), shard, place.read(day, share), startNs);
         });
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(
@@ -99,13 +99,13 @@ public final class SpendRoute {
                         RenderPool.EXECUTOR);
     }
 
-    private ByShard<Place> places(Call call, int day) {
+    private ByShard<Position> places(Call call, int day) {
         List<ShardId> shards = node.shardMap().ledgerShards();
         SpendCursor cursor = call.cursor(SpendCursor.class);
         if (cursor == null) {
-            return ByShard.of(shards, _ -> Place.START);
+            return ByShard.of(shards, _ -> Position.START);
         }
-        ByShard<Place> places = cursor.places();
+        ByShard<Position> places = cursor.positions();
         // A restored cluster has a new identity, and may number its later publishes differently.
         if (!cursor.clusterId().equals(node.spec().clusterId())
                 || !places.shards(ShardId.Kind.LEDGER).equals(shards)) {
@@ -127,31 +127,33 @@ public final class SpendRoute {
                         RenderPool.EXECUTOR);
     }
 
-    private SpendPage page(int day, ByShard<Place> places, ByShard<Spend> answers, int limit) {
+    private SpendPage page(int day, ByShard<Position> places, ByShard<Spend> answers, int limit) {
         List<AdSpend> ads = new ArrayList<>();
-        List<Place> next = new ArrayList<>(places.values());
+        List<Position> next = new ArrayList<>(places.values());
         boolean caughtUp = true;
         for (ShardId shard : inTurn(places)) {
-            Place place = places.get(shard);
+            Position place = places.get(shard);
             Spend taken = answers.get(shard).cutTo(limit - ads.size());
             if (!place.isWithinPublish()
-                    && taken.next(place).isWithinPublish()
-                    && next.stream().filter(Place::isWithinPublish).count() >= MAX_WITHIN_PUBLISHES) {
+                    && place.after(taken).isWithinPublish()
+                    && next.stream().filter(Position::isWithinPublish).count() >= MAX_WITHIN_PUBLISHES) {
                 taken = taken.cutTo(0);
             }
             taken.ads().forEach(ad -> ads.add(AdSpend.of(ad)));
-            next.set(shard.index(), taken.next(place));
+            next.set(shard.index(), place.after(taken));
             caughtUp &= taken.caughtUp();
         }
         long watermarkMs =
                 answers.values().stream().mapToLong(Spend::watermarkMs).min().orElseThrow();
+        boolean isMarked = node.allows(FormatGate.MARKED_CURSORS)
+                || places.values().stream().anyMatch(place -> place.seen().digest() != 0);
         String cursor =
-                Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next)));
+                Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next, isMarked)));
         return new SpendPage(ads, cursor, caughtUp, caughtUp ? Instant.ofEpochMilli(watermarkMs) : null);
     }
 
     /** Another shard comes first from page to page, so that a busy one starves no other. */
-    private static List<ShardId> inTurn(ByShard<Place> places) {
+    private static List<ShardId> inTurn(ByShard<Position> places) {
         List<ShardId> shards = new ArrayList<>(places.shards(ShardId.Kind.LEDGER));
         Collections.rotate(shards, ThreadLocalRandom.current().nextInt(shards.size()));
         return shards;

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.SpendReads.AdSpend;
 import clickledger.core.ledger.SpendReads.Place;
 import clickledger.core.ledger.SpendReads.ReadSpend;
 import clickledger.core.ledger.SpendReads.Spend;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
+import clickledger.server.billing.SpendCursor.Position;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,11 @@ class SpendRouteTest {
     private static final long PUBLISH = 200_000_000;
     private static final long FIRST_ID = 4_000_000_000_000_000_000L;
     private static final int ADS = 7;
+
+    /** A request line has 8 KiB. */
+    private static final int MOST_CHARACTERS = 6500;
+
+    private static final PublishMark MARK = new PublishMark(PUBLISH, 2_000_000);
 
     @AutoClose
     private FakeCluster cluster;
@@ -47,7 +56,7 @@ class SpendRouteTest {
             assertThat(page.required("ads").size()).isLessThanOrEqualTo(limit);
             page.get("ads").forEach(ad -> ads.add(ad.toString()));
             cursor = page.get("next_cursor").asString();
-            assertThat(cursor).hasSizeLessThan(5000);
+            assertThat(cursor).hasSizeLessThan(MOST_CHARACTERS);
         } while (!page.get("caught_up").asBoolean());
 
         assertThat(ads).hasSize(shards * ADS).doesNotHaveDuplicates();
@@ -67,11 +76,37 @@ class SpendRouteTest {
         assertThat(page.get("watermark").isNull()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3", "7"})
+    void theShardGetsItsMarkBackAlsoFromAReaderThatBeganUnderTheLastRelease(int limit) {
+        record OldCursor(String clusterId, int day, byte[] packedPlaces) {}
+        start(1);
+        List<Optional<PublishMark>> marks = new CopyOnWriteArrayList<>();
+        cluster.on(ReadSpend.class, (shard, read) -> {
+            marks.add(Optional.ofNullable(read.seen()));
+            return read(shard, read);
+        });
+        OldCursor old = new OldCursor("test", 20_823, new byte[3]);
+        assertThat(Cursors.encode(SpendCursor.of("test", 20_823, List.of(Position.START), false)))
+                .isEqualTo(Cursors.encode("SpendCursor", old));
+
+        String cursor = Cursors.encode("SpendCursor", old);
+        for (int page = 0; page < 3; page++) {
+            cursor = cluster.client()
+                    .get(PATH + "&limit=" + limit + "&cursor=" + cursor)
+                    .json()
+                    .get("next_cursor")
+                    .asString();
+        }
+
+        assertThat(marks).containsExactly(Optional.empty(), Optional.of(MARK), Optional.of(MARK));
+    }
+
     @Test
     void aCursorOfAnotherDayOrClusterIsRefused() {
         start(1);
-        String ofYesterday = Cursors.encode(SpendCursor.of("test", 20_822, List.of(Place.START)));
-        String ofAnother = Cursors.encode(SpendCursor.of("other", 20_823, List.of(Place.START)));
+        String ofYesterday = Cursors.encode(SpendCursor.of("test", 20_822, List.of(Position.START), true));
+        String ofAnother = Cursors.encode(SpendCursor.of("other", 20_823, List.of(Position.START), true));
 
         assertThat(cluster.client().get(PATH + "&cursor=" + ofYesterday).detail())
                 .contains("for the day 2027-01-04");
@@ -129,11 +164,12 @@ class SpendRouteTest {
     }
 
     private static Spend read(ShardId shard, ReadSpend read) {
+        assertThat(read.seen()).isIn(null, MARK);
         List<AdSpend> ads = LongStream.range(FIRST_ID, FIRST_ID + ADS)
                 .filter(ad ->
                         read.after().publish() <= PUBLISH && ad > read.after().adId())
                 .mapToObj(ad -> new AdSpend(new Place(PUBLISH, FIRST_ID + shard.index(), ad), Amounts.ZERO))
                 .toList();
-        return new Spend(NOW_MS - shard.index(), ads, true).cutTo(read.limit());
+        return new Spend(NOW_MS - shard.index(), ads, true, MARK).cutTo(read.limit());
     }
 }

@@ -14,6 +14,7 @@ import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.TestClient;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -29,8 +30,10 @@ class WideFeedTest {
     private static final long PUBLISHES = 200_000_000;
     private static final long FIRST_ID = 4_000_000_000_000_000_000L;
     private static final int ENTRIES = 30;
+    private static final int DIGEST = 2_000_000;
 
     private FakeCluster cluster;
+    private boolean marks;
 
     /** As the last release wrote it. */
     record FeedCursor(String clusterId, int nextShard, List<String> places) {}
@@ -43,6 +46,14 @@ class WideFeedTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 100, 512})
     void givesEachEntryOnceWithCursorsThatAnyRequestLineTakes(int shards) {
+        start(shards);
+        assertThat(readFrom("")).hasSize(shards * ENTRIES).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100, 512})
+    void eachShardGetsItsDigestBack(int shards) {
+        marks = true;
         start(shards);
         assertThat(readFrom("")).hasSize(shards * ENTRIES).doesNotHaveDuplicates();
     }
@@ -79,7 +90,7 @@ class WideFeedTest {
             page.required("entries")
                     .forEach(entry -> ids.add(entry.get("entry_id").asString()));
             cursor = page.get("next_cursor").asString();
-            assertThat(cursor).hasSizeLessThanOrEqualTo(4000);
+            assertThat(cursor).hasSizeLessThanOrEqualTo(marks ? 6500 : 4000);
             if (page.get("caught_up").asBoolean()) {
                 return ids;
             }
@@ -100,10 +111,10 @@ class WideFeedTest {
                 1,
                 1000);
         cluster = new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(), null, spec);
-        cluster.on(EntryReads.ReadFeed.class, WideFeedTest::read);
+        cluster.on(EntryReads.ReadFeed.class, this::read);
     }
 
-    private static EntryReads.Feed read(ShardId shard, EntryReads.ReadFeed request) {
+    private EntryReads.Feed read(ShardId shard, EntryReads.ReadFeed request) {
         String place = request.page().cursor();
         long[] numbers = place == null
                 ? new long[6]
@@ -128,11 +139,10 @@ class WideFeedTest {
         return new EntryReads.Feed(NOW_MS, entries, placeAfter(to), to == ENTRIES);
     }
 
-    private static String placeAfter(long entries) {
-        return Cursors.encode(
-                PLACES,
-                entries == ENTRIES
-                        ? new long[] {PUBLISHES + 1, PUBLISHES + 1, 0, 0, 0, 0}
-                        : new long[] {PUBLISHES, PUBLISHES + 1, FIRST_ID, FIRST_ID, NOW_MS / 60_000, entries});
+    private String placeAfter(long entries) {
+        long[] numbers = entries == ENTRIES
+                ? new long[] {PUBLISHES + 1, PUBLISHES + 1, 0, 0, 0, 0, DIGEST}
+                : new long[] {PUBLISHES, PUBLISHES + 1, FIRST_ID, FIRST_ID, NOW_MS / 60_000, entries, DIGEST};
+        return Cursors.encode(PLACES, marks ? numbers : Arrays.copyOf(numbers, 6));
     }
 }

@@ -2,11 +2,11 @@ package clickledger.storage.runs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Adjustment;
@@ -22,6 +22,7 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
@@ -33,7 +34,6 @@ import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.testkit.KnownIssue;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -569,19 +569,41 @@ class LedgerReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a cursor into a lost history")
-    void aFeedCursorOfAnotherHistoryIsRefused() {
+    void cursorsOfAnotherHistoryAreRefusedHoweverFarTheLedgerGets() {
         send(NOON_MS + 1, CLICK);
-        EntryReads.Feed lost = shard.call(new EntryReads.ReadFeed(Page.first(10)));
-        assertThat(lost.entries()).hasSize(1);
+        int day = shard.spec().calendar().periodOf(NOON_MS);
+        String fed = shard.call(new EntryReads.ReadFeed(Page.first(10))).nextCursor();
+        String found = shard.call(new EntryReads.FindFeedStart(NOON_MS + 5)).cursor();
+        SpendReads.Spend spend = shard.call(new SpendReads.ReadSpend(day, SpendReads.Place.START, 10));
+        List<Request<?>> reads = List.of(
+                new EntryReads.ReadFeed(new Page(10, fed)),
+                new EntryReads.ReadFeed(new Page(10, found)),
+                new SpendReads.ReadSpend(day, spend.next(SpendReads.Place.START), 10, spend.through()));
+        reads.forEach(read -> assertThat(shard.call(read)).isNotNull());
 
         shard = shard(1, true, LedgerLimits.TINY);
         batches = 0;
-        send(NOON_MS + 2, lateClickAt(MINUTE - 5));
+        for (int publishes = 0; publishes < 4; publishes++) {
+            for (Request<?> read : reads) {
+                assertThatThrownBy(() -> shard.call(read)).hasMessageContaining("history that this ledger has lost");
+            }
+            // The first has the time of the lost one, as it can under a manual clock.
+            send(NOON_MS + 1 + publishes, lateClickAt(MINUTE - 5));
+        }
+    }
 
-        assertThat(catchThrowable(() -> shard.call(new EntryReads.ReadFeed(new Page(10, lost.nextCursor())))))
-                .as("the answer to a cursor into a lost history")
-                .isInstanceOf(Refusal.class);
+    @Test
+    void aFeedCursorOfTheLastReleaseGoesOnAndGainsADigestThatNeverChanges() {
+        send(NOON_MS + 1, CLICK);
+        send(NOON_MS + 2, CLICK);
+
+        EntryReads.Feed feed = shard.call(new EntryReads.ReadFeed(
+                new Page(10, Cursors.encode("feed entries", new long[] {1, 1, 0, 0, 0, 0}))));
+
+        assertThat(feed.entries()).hasSize(1);
+        assertThat(Cursors.decode("feed entries", feed.nextCursor(), long[].class)
+                        .orElseThrow())
+                .containsExactly(2, 2, 0, 0, 0, 0, 1_327_278);
     }
 
     private static DeltaBatch batchOfOneClick(long number, long throughMs) {

@@ -10,6 +10,7 @@ import clickledger.core.ledger.EntryReads.ReadEntry;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.read.Revisions.Place;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
 public final class EntryQueries {
@@ -56,14 +58,17 @@ public final class EntryQueries {
     /**
      * The feed goes through slices of publishes, each in key order. A slice ends where a run ended when it was begun,
      * and the cursor keeps those bounds, so it means the same after any merge and on any replica.
+     *
+     * @param marks whether the next cursor may end in the digest of its slice's last publish
      */
-    public static Feed feed(View view, Page page) {
-        long[] cursor = FEED_CURSORS.decode(page);
+    public static Feed feed(View view, Page page, boolean marks) {
+        long[] cursor = FEED_CURSORS.decode(page, 1);
         long done = cursor[0];
         long sliceEnd = cursor[1];
-        if (sliceEnd < done || sliceEnd > view.lastPublish()) {
+        if (sliceEnd < done) {
             throw FEED_CURSORS.invalid();
         }
+        view.require(new PublishMark(sliceEnd, (int) cursor[6]));
         Place after = new Place(cursor[2], cursor[3], (int) cursor[4], cursor[5]);
         List<LedgerEntry> found = new ArrayList<>();
         while (found.size() < page.limit() && done < view.lastPublish()) {
@@ -77,14 +82,21 @@ public final class EntryQueries {
                 after = Place.of(found.getLast());
             }
         }
-        String next = FEED_CURSORS.encode(
-                done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision());
+        String next = feedCursor(view, done, sliceEnd, after, marks || cursor[6] != 0);
         return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
     }
 
-    public static EntryReads.FeedStart feedStart(View view, long sinceMs) {
+    public static EntryReads.FeedStart feedStart(View view, long sinceMs, boolean marks) {
         long done = firstPublish(view, 1, number -> view.runOf(number).recordedAtMs(number) >= sinceMs) - 1;
-        return new EntryReads.FeedStart(FEED_CURSORS.encode(done, done, 0, 0, 0, 0));
+        return new EntryReads.FeedStart(feedCursor(view, done, done, Place.START, marks));
+    }
+
+    private static String feedCursor(View view, long done, long sliceEnd, Place after, boolean marks) {
+        LongStream place =
+                LongStream.of(done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision());
+        LongStream digest =
+                marks && sliceEnd > 0 ? LongStream.of(view.markOf(sliceEnd).digest()) : LongStream.empty();
+        return FEED_CURSORS.encode(LongStream.concat(place, digest).toArray());
     }
 
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {

@@ -31,16 +31,22 @@ final class LedgerCursors {
 
     /** Checks the page, and gives its cursor's numbers. They are all 0 for the first page. */
     long[] decode(Page page) {
+        return decode(page, 0);
+    }
+
+    /** For a list whose cursors may have so many more numbers. Those that are absent are 0. */
+    long[] decode(Page page, int optionalFields) {
         if (page.limit() < 1 || page.limit() > MAX_LIMIT) {
             throw new Refusal(Refusal.Code.INVALID, "limit must be from 1 to " + MAX_LIMIT);
         }
         String cursor = page.cursor();
         if (cursor == null) {
-            return new long[fields];
+            return new long[fields + optionalFields];
         }
         return Cursors.decode(list, cursor, long[].class)
-                .filter(values -> values.length == fields
+                .filter(values -> (values.length == fields || values.length == fields + optionalFields)
                         && Arrays.stream(values, 0, unsignedFields).allMatch(value -> value >= 0))
+                .map(values -> Arrays.copyOf(values, fields + optionalFields))
                 .orElseThrow(this::invalid);
     }
 

@@ -1,10 +1,12 @@
 package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.SortedRun;
+import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,19 @@ public record View(List<SortedRun> runs, long watermarkMs) {
             }
         }
         return runs.get(low);
+    }
+
+    public PublishMark markOf(long publish) {
+        return publish == 0 ? PublishMark.NONE : PublishMark.of(runOf(publish).publish(publish));
+    }
+
+    /** Refuses a cursor that rests on a publish which this ledger doesn't have. */
+    public void require(PublishMark mark) {
+        if (mark.publish() > lastPublish()
+                || (mark.digest() != 0 && !markOf(mark.publish()).equals(mark))) {
+            throw new Refusal(
+                    Refusal.Code.INVALID, "cursor is from a history that this ledger has lost; start again without it");
+        }
     }
 
     public List<SortedRun> runs(Predicate<RunSummary> wanted) {

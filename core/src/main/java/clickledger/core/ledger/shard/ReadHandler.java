@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
@@ -79,8 +80,14 @@ final class ReadHandler {
             case PeriodReads.ReadLaterChanges read -> current().thenCompose(lease -> laterChanges(caller, lease, read));
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
-            case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
-            case EntryReads.FindFeedStart find -> query(caller, view -> EntryQueries.feedStart(view, find.sinceMs()));
+            case EntryReads.ReadFeed read -> {
+                boolean marks = context.allows(FormatGate.MARKED_CURSORS);
+                yield query(caller, view -> EntryQueries.feed(view, read.page(), marks));
+            }
+            case EntryReads.FindFeedStart find -> {
+                boolean marks = context.allows(FormatGate.MARKED_CURSORS);
+                yield query(caller, view -> EntryQueries.feedStart(view, find.sinceMs(), marks));
+            }
             case SpendReads.ReadSpend read -> spend(caller, read);
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
             case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));

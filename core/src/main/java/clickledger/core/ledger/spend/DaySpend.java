@@ -1,5 +1,6 @@
 package clickledger.core.ledger.spend;
 
+import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.SpendReads.Place;
 import clickledger.core.ledger.SpendReads.Spend;
 import clickledger.core.ledger.TimeRange;
@@ -19,6 +20,9 @@ final class DaySpend {
     /** The window at which the slice goes on, and what its ad's rows have summed to since the list last got them. */
     private final Row at = new Row();
 
+    /** Where the list last reached a view's end. */
+    private PublishMark through = PublishMark.NONE;
+
     private long sliceEnd;
     private long watermarkMs;
     private int rowsLeft;
@@ -35,7 +39,7 @@ final class DaySpend {
     boolean advance(View view, int rows, int mostAds) {
         if (view.lastPublish() < sliceEnd) {
             // A read with a newer view has overtaken this one.
-            return sliceEnd == list.throughPublish();
+            return sliceEnd == through.publish();
         }
         rowsLeft = rows;
         while (list.throughPublish() < view.lastPublish()) {
@@ -48,12 +52,15 @@ final class DaySpend {
             }
             list.order(sliceEnd);
         }
+        if (through.publish() < sliceEnd) {
+            through = view.markOf(sliceEnd);
+        }
         watermarkMs = Math.max(watermarkMs, view.watermarkMs());
         return true;
     }
 
     Spend page(Place after, int limit) {
-        return new Spend(watermarkMs, list.after(after, limit + 1), true).cutTo(limit);
+        return new Spend(watermarkMs, list.after(after, limit + 1), true, through).cutTo(limit);
     }
 
     private boolean mayAddToSlice(RunSummary run) {

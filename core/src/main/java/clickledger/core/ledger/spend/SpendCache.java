@@ -1,5 +1,6 @@
 package clickledger.core.ledger.spend;
 
+import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.SpendReads.ReadSpend;
 import clickledger.core.ledger.SpendReads.Spend;
 import clickledger.core.ledger.TimeRange;
@@ -7,6 +8,7 @@ import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
@@ -34,9 +36,8 @@ public final class SpendCache {
 
     /** Sums one step of what is new in the view, and gives a page if that was all. Not for the loop. */
     public synchronized Spend read(View view, ReadSpend request, long nowMs) {
-        if (request.after().publish() > view.lastPublish() + 1) {
-            throw new Refusal(Refusal.Code.INVALID, "cursor is ahead of this ledger; start again without it");
-        }
+        view.require(Objects.requireNonNullElse(
+                request.seen(), new PublishMark(request.after().publish() - 1, 0)));
         int day = request.day();
         // It is taken out meanwhile, so that a step that fails leaves no half-made sums.
         Held held = days.remove(day);
