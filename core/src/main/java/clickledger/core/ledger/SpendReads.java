@@ -74,12 +74,12 @@ public final class SpendReads {
     /**
      * {@code watermarkMs} holds only if {@code caughtUp}, which says that nothing follows these ads yet.
      *
-     * @param through the last publish in the totals. A node of 0.4.0 gives none
+     * @param through the last publish in the totals. It travels where 0.4.0 neither sets nor reads anything
      */
     @Format(value = "ledger.spend", since = 3)
-    public record Spend(long watermarkMs, List<AdSpend> ads, boolean caughtUp, PublishMark through) {
+    public record Spend(long watermarkMs, List<AdSpend> ads, boolean caughtUp, @Since(4) @Nullable PublishMark through) {
         /** The day is still being summed. That goes on only while someone asks again. */
-        public static final Spend UNFINISHED = new Spend(0, List.of(), false, PublishMark.NONE);
+        public static final Spend UNFINISHED = new Spend(0, List.of(), false, null);
 
         private static final String MARKS = "spend";
 
@@ -96,7 +96,7 @@ public final class SpendReads {
 
         @JsonValue
         PackedPage packed() {
-            String mark = through.equals(PublishMark.NONE) ? null : Cursors.encode(MARKS, through);
+            String mark = through == null ? null : Cursors.encode(MARKS, through);
             return new PackedPage(watermarkMs, PackedPage.pack(ads, AdSpend::write), mark, caughtUp);
         }
 
@@ -104,7 +104,7 @@ public final class SpendReads {
         static Spend of(PackedPage page) {
             PublishMark through = Optional.ofNullable(page.nextCursor())
                     .flatMap(mark -> Cursors.decode(MARKS, mark, PublishMark.class))
-                    .orElse(PublishMark.NONE);
+                    .orElse(null);
             return new Spend(page.watermarkMs(), page.unpack(AdSpend::read), page.caughtUp(), through);
         }
     }

@@ -36,11 +36,12 @@ record SpendCursor(
 
         Position after(Spend page) {
             Place next = page.next(place);
-            if (page.through().digest() == 0 || (page.ads().isEmpty() && !page.caughtUp())) {
+            PublishMark through = page.through();
+            if (through == null || (page.ads().isEmpty() && !page.caughtUp())) {
                 return new Position(next, seen);
             }
             // At the end, the place follows from the mark, which keeps the cursor short.
-            return new Position(page.caughtUp() ? Place.before(page.through().publish() + 1) : next, page.through());
+            return new Position(page.caughtUp() ? Place.before(through.publish() + 1) : next, through);
         }
 
         private void write(ByteWriter into) {
