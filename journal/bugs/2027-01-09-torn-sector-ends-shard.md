@@ -45,3 +45,4 @@ that a log's size keeps its bounds; an idle one keeps a quarter as many entries.
 
 **Tests.** `TornSectorTest` garbles every block that a write changes, and tears a file of 0.4.0 at each byte. The simulated disk now garbles or half writes a block in half of its power cuts, so `LogCrashTest`,
 `LogRecoveryTest` and the random schedules have tears. `RecycledRecoveryTest` demanded that garbage in the last sync be damage, which no log that survives a tear can do. It now demands that the log then misses its mark.
+`LogRecoveryTest` failed at seeds 14 and 450 of 600 for a like reason: it flipped a bit in a first sector that the cut had left as zeros, and demanded damage. It now does so only if that sector has records.

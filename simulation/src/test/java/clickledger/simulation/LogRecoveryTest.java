@@ -86,7 +86,12 @@ class LogRecoveryTest {
             }
             victim.expectDamageAt(List.of(path));
             if (scheduler.chance(0.2)) {
+                boolean hasRecords = TestLog.hasRecordsInItsFirstSector(path, disk.peek(path));
                 disk.flipBit(path, scheduler.random().nextInt(SimulatedDisk.SECTOR_BYTES), 0);
+                if (!hasRecords) {
+                    // The cut has taken that sector of the file's first write, and a tear could leave the same bytes.
+                    return;
+                }
             } else if (!disk.loseWrite(path) || !disk.holdsHarmedFile()) {
                 victim.promises().mayLoseTail(path);
                 return;

@@ -54,6 +54,11 @@ public final class TestLog implements PhysicalLog.MarkStore {
         return names;
     }
 
+    public static boolean hasRecordsInItsFirstSector(String path, byte[] file) {
+        long number = Long.parseLong(path.replaceAll(".*_|\\..*", ""));
+        return Sectors.scan(Arrays.copyOf(file, Disk.SECTOR_BYTES), number).isUsed();
+    }
+
     static Entry command(long term, int sizeBytes) {
         byte[] bytes = new byte[sizeBytes];
         for (int i = 0; i < sizeBytes; i++) {
