@@ -77,7 +77,11 @@ public final class SpendReads {
      * @param through the last publish in the totals. It travels where 0.4.0 neither sets nor reads anything
      */
     @Format(value = "ledger.spend", since = 3)
-    public record Spend(long watermarkMs, List<AdSpend> ads, boolean caughtUp, @Since(4) @Nullable PublishMark through) {
+    public record Spend(
+            long watermarkMs,
+            List<AdSpend> ads,
+            boolean caughtUp,
+            @Since(4) @Nullable PublishMark through) {
         /** The day is still being summed. That goes on only while someone asks again. */
         public static final Spend UNFINISHED = new Spend(0, List.of(), false, null);
 
