@@ -46,3 +46,6 @@ that a log's size keeps its bounds; an idle one keeps a quarter as many entries.
 **Tests.** `TornSectorTest` garbles every block that a write changes, and tears a file of 0.4.0 at each byte. The simulated disk now garbles or half writes a block in half of its power cuts, so `LogCrashTest`,
 `LogRecoveryTest` and the random schedules have tears. `RecycledRecoveryTest` demanded that garbage in the last sync be damage, which no log that survives a tear can do. It now demands that the log then misses its mark.
 `LogRecoveryTest` failed at seeds 14 and 450 of 600 for a like reason: it flipped a bit in a first sector that the cut had left as zeros, and demanded damage. It now does so only if that sector has records.
+
+The check's script assumed that the last sector is written again, so it was run in two other ways, once each on three real nodes. With the first block of the cut write garbled on all three, the shard resumed with all 300 clicks.
+With 0.4.0 writing the logs and retiring all three after the tear, this release took them back, with all 300.
