@@ -7,7 +7,7 @@
 **Wrong guesses.** The test runs the rules of doubt, of `nodes trust` and of tokens after a reboot, which had all just changed. Reading them found nothing. The folder of the failed run showed the cause at once.
 
 **Cause.** `LocalNode.kill` took a process for ended once `/proc/PID/task` listed one thread. That thread may be the first one and still be alive, with the process's arguments and locks.
-`start` then found the node running, and did nothing. `cluster stop` waits by the same rule, so a `cluster start` right after a forced stop could pass over a node.
+`start` then found the node running, and did nothing. `local down` waits by the same rule, so a `local up` right after a forced stop could pass over a node.
 
 **Fix.** A process has ended when it is gone, or is a zombie with one thread, by one read of its `status`.
 In [the experiment](../experiments/first_thread_ends_last.py), the old rule was early for 6 of 2,000 killed processes, and the new one for none.

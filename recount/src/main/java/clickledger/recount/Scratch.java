@@ -52,7 +52,7 @@ public final class Scratch implements AutoCloseable {
         return folder.resolve(name);
     }
 
-    long freeBytes() {
+    public long freeBytes() {
         try {
             return Files.getFileStore(folder).getUsableSpace();
         } catch (IOException e) {

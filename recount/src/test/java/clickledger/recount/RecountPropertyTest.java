@@ -196,10 +196,14 @@ class RecountPropertyTest {
                         .isFalse();
             }
         }
-        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+        try (Scratch scratch = new Scratch(folder)) {
+            SourceMerge merge = new SourceMerge(scratch);
+            for (Path table : tables) {
+                merge.add(table);
+            }
             List<SourceTable.Row> merged = new ArrayList<>();
             Set<String> partial = new HashSet<>();
-            SourceTable.merge(tables, database, maxRows, (row, isPartial) -> {
+            merge.finish(maxRows, (row, isPartial) -> {
                 merged.add(row);
                 if (isPartial) {
                     partial.add(row.source());

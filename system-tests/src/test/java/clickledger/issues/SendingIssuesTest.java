@@ -58,7 +58,6 @@ class SendingIssuesTest {
 
     /** The route reserves 800 bytes a row, so unread pages that are far larger take the other tokens' room. */
     @Test
-    @KnownIssue(failsWith = "the bytes of a page of long credits")
     void aPageOfCreditsEndsNearTheRoomThatItReserved() {
         String reason = "返".repeat(1024);
         cluster.store(

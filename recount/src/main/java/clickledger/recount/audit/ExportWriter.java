@@ -1,12 +1,14 @@
 package clickledger.recount.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.Database;
 import clickledger.recount.Limits;
 import clickledger.recount.SegmentFiles;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -15,8 +17,11 @@ import java.util.Locale;
 
 /** Encodes the files of an export that the cluster doesn't store as files. Different threads may add different tables. */
 public record ExportWriter(ExportFolder folder) {
-    private static final int ROWS_A_FILE = 2_000_000;
     private static final int FORMAT_WITH_BACKFILLS = 3;
+
+    /** Of its rows as text. One row group may be the whole file, and must fit in the memory of whoever writes or reads it. */
+    private static final long BYTES_A_FILE = 128 << 20;
+
     private static final Limits CONVERSION = new Limits(1, 1L << 30, 4L << 30);
 
     /** Writes rows of text, in the order of the table's columns, as one or more Parquet files. */
@@ -28,12 +33,15 @@ public record ExportWriter(ExportFolder folder) {
     public void addFiles(String prefix, String definition, Iterator<List<String>> rows) throws IOException {
         Path text = folder.draft();
         for (int part = 0; part == 0 || rows.hasNext(); part++) {
-            try (Writer out = Files.newBufferedWriter(text)) {
-                out.write(String.join(",", Table.columnsOf(definition)) + "\n");
-                for (int written = 0; written < ROWS_A_FILE && rows.hasNext(); written++) {
-                    out.write(rows.next().stream()
+            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(text))) {
+                out.write((String.join(",", Table.columnsOf(definition)) + "\n").getBytes(UTF_8));
+                for (long bytes = 0; bytes < BYTES_A_FILE && rows.hasNext(); ) {
+                    byte[] row = rows.next().stream()
                             .map(value -> '"' + value.replace("\"", "\"\"") + '"')
-                            .collect(joining(",", "", "\n")));
+                            .collect(joining(",", "", "\n"))
+                            .getBytes(UTF_8);
+                    out.write(row);
+                    bytes += row.length;
                 }
             }
             try (Database database = new Database(CONVERSION, folder.draft())) {

@@ -2,7 +2,6 @@ package clickledger.recount.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ExportWriterTest {
     @Test
-    @KnownIssue(failsWith = "Out of Memory Error")
     void manyCreditsWithTheLongestReasonsAreWritten(@TempDir Path parent) throws IOException {
         String text = "返".repeat(1016);
         try (ExportFolder folder = new ExportFolder(parent.resolve("export"), new byte[1], List.of())) {

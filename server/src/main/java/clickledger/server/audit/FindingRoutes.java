@@ -18,6 +18,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The conflicts and unmatched verdicts that a seal counts, one click shard after another. */
@@ -126,26 +128,33 @@ public final class FindingRoutes {
         if (at.isEnd(map) || listing.room() == 0) {
             return CompletableFuture.completedFuture(at);
         }
-        ShardId shard = ShardId.click(at.shard());
-        FindingLists.Read read = new FindingLists.Read(
+        Stream<FindingLists.Read> later = IntStream.range(
+                        at.shard() + 1, map.clickShards().size())
+                .mapToObj(shard -> read(seal, map, listing, shard, 0));
+        return sources.read(read(seal, map, listing, at.shard(), at.position()), later)
+                .thenCompose(page -> {
+                    page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
+                    page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
+                    if (listing.room() > 0) {
+                        return fill(sources, seal, map, listing, at.nextShard(map));
+                    }
+                    long last = listing.ofConflicts()
+                            ? page.conflicts().getLast().position()
+                            : page.unmatched().getLast().position();
+                    return CompletableFuture.completedFuture(at.movedTo(last + 1));
+                });
+    }
+
+    private static FindingLists.Read read(Seal seal, ShardMap map, Listing listing, int index, long fromPosition) {
+        ShardId shard = ShardId.click(index);
+        return new FindingLists.Read(
                 shard,
                 listing.period(),
                 listing.ofConflicts(),
-                at.position(),
+                fromPosition,
                 listing.room(),
                 map.ancestryOf(shard).birth().isPresent()
                         ? seal.archives().get(shard).carried()
                         : null);
-        return sources.read(read).thenCompose(page -> {
-            page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
-            page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
-            if (listing.room() > 0) {
-                return fill(sources, seal, map, listing, at.nextShard(map));
-            }
-            long last = listing.ofConflicts()
-                    ? page.conflicts().getLast().position()
-                    : page.unmatched().getLast().position();
-            return CompletableFuture.completedFuture(at.movedTo(last + 1));
-        });
     }
 }

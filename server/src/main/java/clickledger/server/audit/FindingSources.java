@@ -11,10 +11,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Finds, for one request, a replica of each shard that has its list of findings or is making it. */
 final class FindingSources {
     private static final long TIMEOUT_MS = 5_000;
+
+    /** Half of what may wait on one node. */
+    private static final int MADE_AHEAD = 8;
 
     private final Shards shards;
     private final RecountNodes recountNodes;
@@ -27,7 +31,23 @@ final class FindingSources {
         recountNodes = new RecountNodes(shards, recounted);
     }
 
-    CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
+    /** If the list is being made, so are the next few of the {@code later} ones, or their waits would add up. */
+    CompletableFuture<FindingLists.Page> read(FindingLists.Read read, Stream<FindingLists.Read> later) {
+        return read(read).whenComplete((_, failure) -> {
+            if (failure != null && FindingLists.isBeingMade(Refusal.of(failure))) {
+                later.limit(MADE_AHEAD).forEach(this::beginToMake);
+            }
+        });
+    }
+
+    /** A failure shows when the list's turn comes. */
+    private void beginToMake(FindingLists.Read read) {
+        recountNodes.inTurn(read.shard()).stream().limit(1).forEach(node -> {
+            var _ = shards.callNode(node, read.ofOneRow(), TIMEOUT_MS);
+        });
+    }
+
+    private CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
         // Sealing tries them in this order too, so the first that can answer most likely has the list.
         List<Integer> nodes = new ArrayList<>(recountNodes.inTurn(read.shard()));
         if (nodes.isEmpty()) {

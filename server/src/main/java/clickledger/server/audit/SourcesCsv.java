@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes {@code sources.csv} to a working file, so that a slow reader holds no memory. */
@@ -37,11 +38,14 @@ final class SourcesCsv {
 
     private final Seal seal;
     private final Path file;
+    private final LongConsumer beforeWriting;
     private final List<List<? extends @Nullable Object>> page = new ArrayList<>(List.of(COLUMNS));
     private long clicks;
     private BigInteger costMicros = BigInteger.ZERO;
 
-    SourcesCsv(Seal seal, Path file) {
+    /** @param beforeWriting hears of each write's bytes, and may throw */
+    SourcesCsv(Seal seal, Path file, LongConsumer beforeWriting) {
+        this.beforeWriting = beforeWriting;
         this.seal = seal;
         this.file = file;
     }
@@ -100,8 +104,10 @@ final class SourcesCsv {
     }
 
     private void flush() {
+        byte[] rows = Csv.rows(page);
+        beforeWriting.accept(rows.length);
         try {
-            Files.write(file, Csv.rows(page), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            Files.write(file, rows, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException("can't write " + file, e);
         }

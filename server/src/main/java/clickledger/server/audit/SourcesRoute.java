@@ -6,10 +6,9 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
-import clickledger.recount.Database;
 import clickledger.recount.Hashing;
-import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
+import clickledger.recount.SourceMerge;
 import clickledger.recount.SourceTable;
 import clickledger.server.billing.SealCache;
 import clickledger.server.http.Call;
@@ -23,37 +22,32 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 
-/** A sealed period's sums by source. It adds up the click shards' tables that the seal names, one period at a time. */
+/** A sealed period's sums by source. It adds up the click shards' tables that the seal names. */
 public final class SourcesRoute {
-    private static final Limits LIMITS = new Limits(1, 256 << 20, 4L << 30);
-    private static final int MAX_WAITING = 16;
+    private static final int MAX_READS = 16;
     private static final int COPIES_TRIED = 3;
 
-    private final ThreadPoolExecutor merging = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_WAITING),
-            Thread.ofPlatform().name("export-sources").daemon().factory(),
-            (_, _) -> {
-                throw new Refusal(Refusal.Code.OVERLOADED, "too many tables are being exported; ask again soon");
-            });
+    private final Semaphore reads = new Semaphore(MAX_READS);
+
+    /** Held for all that takes memory or room on the disk, but for no wait for a replica. */
+    private final Object turn = new Object();
+
     private final NodeServices node;
     private final SealCache seals;
     private final Path scratchParent;
+    private final long reserveBytes;
 
-    public SourcesRoute(NodeServices node, Path scratchParent) {
+    /** @param reserveBytes the free space that it leaves to the disk */
+    public SourcesRoute(NodeServices node, Path scratchParent, long reserveBytes) {
         this.node = node;
         this.seals = new SealCache(node);
         this.scratchParent = scratchParent;
+        this.reserveBytes = reserveBytes;
     }
 
     public Route route() {
@@ -66,34 +60,62 @@ public final class SourcesRoute {
     private CompletableFuture<Reply> sources(Call call) {
         int period = call.period("period");
         return seals.of(period)
-                .thenApplyAsync(this::download, merging)
+                .thenApplyAsync(
+                        seal -> download(call, seal),
+                        task -> Thread.ofPlatform()
+                                .name("export-sources")
+                                .daemon()
+                                .start(task))
                 .thenCompose(file -> file.attachment(Csv.CONTENT_TYPE, BillingCalendar.name(period) + "-sources.csv"));
     }
 
-    private Download download(Seal seal) {
+    private Download download(Call call, Seal seal) {
+        if (!reads.tryAcquire()) {
+            throw new Refusal(Refusal.Code.OVERLOADED, "too many tables are being exported; ask again soon");
+        }
         try (Scratch scratch = new Scratch(scratchParent)) {
-            List<Path> tables = new ArrayList<>();
-            for (ShardId shard : seal.archives().shards(ShardId.Kind.CLICK)) {
-                List<CarriedFile> files = seal.archives().get(shard).sources();
-                if (files == null) {
+            LongConsumer beforeWriting = bytes -> {
+                call.requireWanted();
+                if (scratch.freeBytes() - bytes < reserveBytes) {
                     throw new Refusal(
-                            Refusal.Code.NOT_FOUND,
-                            "period " + BillingCalendar.name(seal.period())
-                                    + " has no sums by source, since it was sealed before the upgrade to format version 3 was finished");
+                            Refusal.Code.UNAVAILABLE, "this node has too little free disk to add up the sources");
                 }
-                files.forEach(file -> tables.add(fetch(shard, file, scratch.resolve(shard.toString()))));
-            }
-            SourcesCsv csv = new SourcesCsv(seal, scratch.resolve("sources.csv"));
-            if (!tables.isEmpty()) {
-                try (Database database = new Database(LIMITS, scratch.resolve("spill"))) {
-                    SourceTable.merge(tables, database, SourceTable.MAX_ROWS, csv::add);
+            };
+            SourceMerge merge = new SourceMerge(scratch);
+            for (ShardId shard : seal.archives().shards(ShardId.Kind.CLICK)) {
+                for (CarriedFile file : tablesOf(seal, shard)) {
+                    Path table = fetch(shard, file, scratch.resolve("table"), beforeWriting);
+                    synchronized (turn) {
+                        beforeWriting.accept(2 * file.ref().sizeBytes());
+                        merge.add(table);
+                    }
+                    Files.delete(table);
                 }
             }
-            return csv.finish();
+            synchronized (turn) {
+                SourcesCsv csv = new SourcesCsv(seal, scratch.resolve("sources.csv"), beforeWriting);
+                merge.finish(SourceTable.MAX_ROWS, csv::add);
+                return csv.finish();
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this node can't use its working files: " + e.getMessage());
+        } finally {
+            reads.release();
         }
     }
 
-    private Path fetch(ShardId shard, CarriedFile file, Path target) {
+    private static List<CarriedFile> tablesOf(Seal seal, ShardId shard) {
+        List<CarriedFile> files = seal.archives().get(shard).sources();
+        if (files == null) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND,
+                    "period " + BillingCalendar.name(seal.period())
+                            + " has no sums by source, since it was sealed before the upgrade to format version 3 was finished");
+        }
+        return files;
+    }
+
+    private Path fetch(ShardId shard, CarriedFile file, Path target, LongConsumer beforeWriting) throws IOException {
         for (int copy = 0; copy < COPIES_TRIED; copy++) {
             ArchiveDownload download =
                     new ArchiveDownload(node.shards(), shard, file.ref().name());
@@ -101,10 +123,9 @@ public final class SourcesRoute {
                 for (byte[] piece = download.first(copy).join();
                         piece.length > 0;
                         piece = download.next().join()) {
+                    beforeWriting.accept(piece.length);
                     out.write(piece);
                 }
-            } catch (IOException e) {
-                throw new UncheckedIOException("can't write " + target, e);
             }
             if (Hashing.of(target).equals(file.sha256())) {
                 return target;

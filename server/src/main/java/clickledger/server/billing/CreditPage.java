@@ -1,5 +1,6 @@
 package clickledger.server.billing;
 
+import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.io.Cursors;
@@ -9,8 +10,10 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
+import clickledger.server.http.Json;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.RenderPool;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public record CreditPage(
         List<CreditEntry> entries, @Nullable String nextCursor) {
     static final CreditPage EMPTY = new CreditPage(List.of(), null);
+
+    /** What a route reserves for each row of a page. */
+    static final long ROW_BYTES = 800;
+
+    /** Those of a row as JSON, without its texts. */
+    private static final int FIXED_BYTES = 350;
 
     private record CreditCursor(long afterNumber) {}
 
@@ -49,14 +58,31 @@ public record CreditPage(
                 .thenApplyAsync(
                         found -> {
                             List<CreditEntry> entries = found.unpack();
-                            return new CreditPage(
-                                    entries,
-                                    found.more()
-                                            ? Cursors.encode(new CreditCursor(
-                                                    entries.getLast().number()))
-                                            : null);
+                            return found.more() ? followedByMore(entries) : new CreditPage(entries, null);
                         },
                         RenderPool.EXECUTOR);
+    }
+
+    /** Its first entries that fit as JSON into what was reserved for so many rows: at least one. */
+    CreditPage endingWithin(int rows) {
+        long room = rows * ROW_BYTES;
+        for (int count = 0; count < entries.size(); count++) {
+            CreditEntry entry = entries.get(count);
+            Credit credit = entry.credit();
+            room -= FIXED_BYTES
+                    + Json.write(Arrays.asList(credit.id(), credit.reason(), credit.publicReason(), entry.author()))
+                            .length;
+            if (room < 0 && count > 0) {
+                return followedByMore(entries.subList(0, count));
+            }
+        }
+        return this;
+    }
+
+    private static CreditPage followedByMore(List<CreditEntry> entries) {
+        return new CreditPage(
+                List.copyOf(entries),
+                Cursors.encode(new CreditCursor(entries.getLast().number())));
     }
 
     /** The number after which the page begins. */

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads of the ledger of credits and charges. */
 public final class CreditRoutes {
-    /** A page of longer rows ends early. */
-    static final long ROW_BYTES = 800;
-
     private static final Parameter PERIOD = Parameter.optional("period", "Only those that are billed to this period.");
     private static final Parameter CREDIT_ID = Parameter.optional("credit_id", "Only the one with this id.");
     private static final Parameter AFTER = Parameter.optional("after", "Only those with a higher number than this.");
@@ -83,7 +80,7 @@ public final class CreditRoutes {
                         .allow(Role.CREDITS, Role.FINANCE)
                         .query(PERIOD, CREDIT_ID, AFTER, Parameter.optional("advertiser_id", "Only this advertiser's."))
                         .paged()
-                        .rowsOfUpTo(ROW_BYTES)
+                        .rowsOfUpTo(CreditPage.ROW_BYTES)
                         .json(CreditList.class, call -> list(call, call.optionalId("advertiser_id"))),
                 Route.get(
                                 "/v1/advertisers/{advertiser}/credits",
@@ -91,7 +88,7 @@ public final class CreditRoutes {
                         .allow(Role.ADVERTISER, Role.CREDITS, Role.FINANCE)
                         .query(PERIOD, CREDIT_ID, AFTER)
                         .paged()
-                        .rowsOfUpTo(ROW_BYTES)
+                        .rowsOfUpTo(CreditPage.ROW_BYTES)
                         .json(CreditList.class, call -> list(call, call.id("advertiser"))));
     }
 
@@ -116,6 +113,7 @@ public final class CreditRoutes {
                                 ? new CreditRequests.ListEntries(
                                         caller.name(), advertiserId, period, after, call.limit())
                                 : new CreditRequests.Find(caller.name(), creditId))
+                .thenApply(page -> creditId == null ? page.endingWithin(call.limit()) : page)
                 .thenApply(page -> new CreditList(
                         CreditLine.all(page.entries().stream().filter(isWanted).toList(), calendar, caller),
                         page.nextCursor()));

@@ -110,7 +110,7 @@ public final class InvoiceRoutes {
                                 "One invoice, with a page of its lines and of its credits")
                         .allow(Role.ADVERTISER, Role.FINANCE)
                         .paged()
-                        .rowsOfUpTo(CreditRoutes.ROW_BYTES)
+                        .rowsOfUpTo(CreditPage.ROW_BYTES)
                         .json(InvoiceWithLines.class, this::invoice));
     }
 
@@ -135,11 +135,12 @@ public final class InvoiceRoutes {
                             boolean hasCredits = found.invoice().credits() != null && (isFirst || at.credits() != null);
                             CompletableFuture<CreditPage> credits = hasCredits
                                     ? CreditPage.billed(
-                                            reader,
-                                            call.caller(),
-                                            seal.period(),
-                                            advertiserId,
-                                            new Page(page.limit(), at.credits()))
+                                                    reader,
+                                                    call.caller(),
+                                                    seal.period(),
+                                                    advertiserId,
+                                                    new Page(page.limit(), at.credits()))
+                                            .thenApply(read -> read.endingWithin(page.limit()))
                                     : CompletableFuture.completedFuture(CreditPage.EMPTY);
                             InvoiceReads.InvoiceWithLines lines = hasLines
                                     ? found

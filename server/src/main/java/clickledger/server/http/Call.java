@@ -56,11 +56,19 @@ public final class Call {
     /** Takes a read's next step, unless the client has gone or its token has been revoked. For any thread. */
     <R> CompletableFuture<R> whileWanted(Supplier<CompletableFuture<R>> step) {
         try {
-            requireToken();
+            requireWanted();
         } catch (Problem problem) {
             return CompletableFuture.failedFuture(problem);
         }
-        return isAbandoned() ? CompletableFuture.failedFuture(Problem.abandoned()) : step.get();
+        return step.get();
+    }
+
+    /** The same test, for work that has a thread of its own. */
+    public void requireWanted() {
+        requireToken();
+        if (isAbandoned()) {
+            throw Problem.abandoned();
+        }
     }
 
     public @Nullable String header(CharSequence name) {

@@ -56,10 +56,7 @@ public final class Download implements Reply.Chunks {
         if (parts.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return readPiece()
-                .thenCompose(piece -> piece.bytes().length == 0
-                        ? next()
-                        : CompletableFuture.completedFuture(Optional.of(piece.bytes())));
+        return readPiece().thenApply(piece -> Optional.of(piece.bytes()));
     }
 
     private CompletableFuture<Piece> readStart(ByteArrayOutputStream start) {

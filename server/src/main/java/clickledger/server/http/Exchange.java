@@ -18,7 +18,7 @@ final class Exchange {
     }
 
     /** A client that closes its connection looks like one that has only ended its input, and which may wait for a quick answer. */
-    private static final long HALF_CLOSED_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    static final long HALF_CLOSED_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
     final boolean headOnly;
     final HttpVersion version;

@@ -24,7 +24,7 @@ public record Reply(
      * bounded. A failure cuts the connection, which tells the client that the body is incomplete.
      */
     public interface Chunks {
-        /** The next piece, or none at the end. It is called on a network thread, and must not block. */
+        /** The next piece, which may be empty, or none at the end. It is called on a network thread, and must not block. */
         CompletableFuture<Optional<byte[]>> next();
 
         /** Called once, however the answer ended. */

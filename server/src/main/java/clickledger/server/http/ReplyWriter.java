@@ -17,6 +17,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.nio.AbstractNioChannel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -31,6 +32,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Optional;
@@ -158,7 +160,7 @@ final class ReplyWriter {
     private void stream(byte[] piece, Reply.Chunks rest, byte[] end, ChannelPromise done) {
         send(channel, Unpooled.wrappedBuffer(piece), piece.length).addListener(sent -> {
             if (sent.isSuccess()) {
-                pull(rest, end, done);
+                pull(rest, end, done, System.nanoTime());
             } else {
                 done.tryFailure(sent.cause());
             }
@@ -167,7 +169,7 @@ final class ReplyWriter {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
-    private void pull(Reply.Chunks rest, byte[] end, ChannelPromise done) {
+    private void pull(Reply.Chunks rest, byte[] end, ChannelPromise done, long wroteAtNs) {
         Futures.orLog(CompletableFuture.completedFuture(rest)
                 .thenApply(Reply.Chunks::next)
                 .thenCompose(Function.<CompletableFuture<Optional<byte[]>>>identity())
@@ -178,14 +180,26 @@ final class ReplyWriter {
                                         "A streamed answer was cut off: {}",
                                         Refusal.of(failure).getMessage());
                                 done.tryFailure(failure);
-                            } else if (piece.isPresent()) {
-                                stream(piece.get(), rest, end, done);
-                            } else {
+                            } else if (piece.isEmpty()) {
                                 channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(end)), done)
                                         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+                            } else if (piece.get().length > 0) {
+                                stream(piece.get(), rest, end, done);
+                            } else if (hasLeftSince(wroteAtNs)) {
+                                done.tryFailure(new ClosedChannelException());
+                            } else {
+                                pull(rest, end, done, wroteAtNs);
                             }
                         },
                         ((NetworkLoop) channel.eventLoop())::unlessStopped));
+    }
+
+    /** While a body has nothing to write, no failed write can tell that its client has gone. */
+    private boolean hasLeftSince(long wroteAtNs) {
+        return !channel.isActive()
+                || (channel instanceof DuplexChannel duplex
+                        && duplex.isInputShutdown()
+                        && System.nanoTime() - wroteAtNs > Exchange.HALF_CLOSED_PATIENCE_NS);
     }
 
     private ChannelFuture send(ChannelOutboundInvoker to, Object message, int contentBytes) {

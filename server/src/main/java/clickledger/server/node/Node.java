@@ -161,7 +161,11 @@ public final class Node implements AutoCloseable {
                         peers.clock()::status),
                 tokens -> SignedTokens.besides(tokens, config),
                 Stream.concat(
-                                Stream.of(new SourcesRoute(services, RecountService.folderOf(config)).route()),
+                                Stream.of(new SourcesRoute(
+                                                services,
+                                                RecountService.folderOf(config),
+                                                config.settings().get(Setting.DISK_RESERVE))
+                                        .route()),
                                 new ConsoleRoutes().routes().stream())
                         .toList()));
         Futures.orLog(directory.shutOut().thenAccept(api::refuseAll));

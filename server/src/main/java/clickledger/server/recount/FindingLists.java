@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,11 @@ public final class FindingLists {
             long fromPosition,
             int limit,
             @Since(3) @Nullable List<CarriedFile> carried)
-            implements Request<Page> {}
+            implements Request<Page> {
+        public Read ofOneRow() {
+            return new Read(shard, period, conflicts, fromPosition, 1, carried);
+        }
+    }
 
     /** Only the list that was asked for has rows. */
     @Format("findings.page")
@@ -77,8 +82,24 @@ public final class FindingLists {
     /** The same lists, for a caller that must not wait for the lock, which is held while files move. */
     private final Set<Path> held = ConcurrentHashMap.newKeySet();
 
-    /** A failed one stays until a caller has seen it. */
-    private final Map<Path, CompletableFuture<Done>> making = new ConcurrentHashMap<>();
+    /** A failed one stays until the list is asked for again. */
+    private final Map<Path, Attempt> making = new ConcurrentHashMap<>();
+
+    /** @param lastFailure that of the attempt before, which callers hear of until this one has ended */
+    private record Attempt(
+            CompletableFuture<Done> made, @Nullable Refusal lastFailure) {
+        Optional<Refusal> failure() {
+            if (!made.isCompletedExceptionally()) {
+                return Optional.ofNullable(lastFailure);
+            }
+            return Optional.of(
+                    made.exceptionNow() instanceof Refusal refusal
+                            ? refusal
+                            : new Refusal(
+                                    Refusal.Code.UNAVAILABLE,
+                                    String.valueOf(made.exceptionNow().getMessage())));
+        }
+    }
 
     FindingLists(Path folder, Limits sealing, Recounts recounts, Duration standstill) {
         maker = new RecountThread("recount-list", MAX_WAITING_LISTS, standstill);
@@ -118,23 +139,24 @@ public final class FindingLists {
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     CompletableFuture<Page> makeAndRead(Read request) {
         Path list = list(request.shard(), request.period());
-        CompletableFuture<Done> made = making.computeIfAbsent(list, _ -> maker.submit(() -> make(request)));
-        return made.copy()
+        Attempt attempt = making.compute(
+                list,
+                (_, last) -> last != null && !last.made().isCompletedExceptionally()
+                        ? last
+                        : new Attempt(
+                                maker.submit(() -> make(request)),
+                                last == null ? null : last.failure().orElseThrow()));
+        return attempt.made()
+                .copy()
                 .orTimeout(ANSWER_WITHIN_MS, TimeUnit.MILLISECONDS)
                 .handle((_, failure) -> {
                     if (failure == null) {
                         return read(request);
                     }
-                    if (!made.isCompletedExceptionally()) {
+                    throw attempt.failure().orElseGet(() -> {
                         maker.requireMoving();
-                        throw notReady();
-                    }
-                    making.remove(list, made);
-                    throw made.exceptionNow() instanceof Refusal refusal
-                            ? refusal
-                            : new Refusal(
-                                    Refusal.Code.UNAVAILABLE,
-                                    String.valueOf(made.exceptionNow().getMessage()));
+                        return notReady();
+                    });
                 })
                 .thenCompose(page -> page);
     }

@@ -7,6 +7,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.recount.FindingLists;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FindingSourcesTest {
@@ -35,6 +36,15 @@ class FindingSourcesTest {
     }
 
     @Test
+    void theLaterShardsListsAreMadeMeanwhile() {
+        nodes.beUnavailable(1, "the period is being recounted for this list; ask again soon");
+
+        assertThatThrownBy(() -> sources.read(of(0), Stream.of(of(1), of(2))).join())
+                .hasMessageContaining("ask again soon");
+        assertThat(nodes.asked).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void failsOnceEveryReplicaHas() {
         List.of(1, 2, 3).forEach(node -> nodes.beUnavailable(node, "node " + node + " did not answer in time"));
 
@@ -43,7 +53,10 @@ class FindingSourcesTest {
     }
 
     private FindingLists.Page read(int shard) {
-        return sources.read(new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10, null))
-                .join();
+        return sources.read(of(shard), Stream.empty()).join();
+    }
+
+    private static FindingLists.Read of(int shard) {
+        return new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10, null);
     }
 }

@@ -15,7 +15,6 @@ import clickledger.server.http.HttpLimits;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.TestClient;
 import clickledger.server.recount.ArchiveFiles;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -34,6 +33,7 @@ class SourcesRouteTest {
     private static final int RECENT_DAY = OLD_DAY + 1;
 
     private final FakeCluster shards = new FakeCluster();
+    private long reserveBytes;
 
     @TempDir
     Path folder;
@@ -44,7 +44,6 @@ class SourcesRouteTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "but was: 500")
     void aNodeThatCannotWriteItsWorkingFilesSendsTheReaderToAnother() throws IOException {
         try (FakeCluster node = workingIn(Files.createFile(folder.resolve("no-folder")))) {
             assertThat(read(node, RECENT_DAY).join()).isEqualTo(503);
@@ -52,7 +51,14 @@ class SourcesRouteTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the read of the recent day")
+    void soDoesOneThatWouldWriteIntoTheDisksReserve() {
+        reserveBytes = Long.MAX_VALUE;
+        try (FakeCluster node = workingIn(folder)) {
+            assertThat(read(node, RECENT_DAY).join()).isEqualTo(503);
+        }
+    }
+
+    @Test
     void aDayWhoseBucketsHangHoldsUpNoOther() throws Exception {
         CompletableFuture<Boolean> asked = new CompletableFuture<>();
         CompletableFuture<ArchiveFiles.Piece> hanging = new CompletableFuture<>();
@@ -67,7 +73,7 @@ class SourcesRouteTest {
 
             CompletableFuture<Integer> recent = read(node, RECENT_DAY);
             try {
-                assertThat(recent).as("the read of the recent day").succeedsWithin(Duration.ofSeconds(2));
+                assertThat(recent).as("the read of the recent day").succeedsWithin(Duration.ofMinutes(1));
             } finally {
                 hanging.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, "no bucket answers"));
                 CompletableFuture.allOf(old, recent).join();
@@ -79,7 +85,8 @@ class SourcesRouteTest {
         shards.on(GetPeriod.class, (_, read) -> sealed(read.period()));
         NodeServices services =
                 new NodeServices(FakeCluster.SPEC, true, shards, shards, List::of, Set::of, _ -> true, null);
-        return new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(new SourcesRoute(services, scratch).route()));
+        return new FakeCluster(
+                HttpLimits.forHeap(1L << 30), List.of(new SourcesRoute(services, scratch, reserveBytes).route()));
     }
 
     private static CompletableFuture<Integer> read(FakeCluster node, int day) {

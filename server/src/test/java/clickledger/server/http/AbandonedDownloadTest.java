@@ -2,7 +2,6 @@ package clickledger.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -11,16 +10,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbandonedDownloadTest {
     /** Each takes 10 ms or more, which leaves the node ten seconds to notice. */
     private static final int PAGES = 1000;
 
     /** {@code journal.csv} writes nothing until it has read its last page. */
-    @Test
-    @KnownIssue(failsWith = "all pages were read for nobody")
-    void aDownloadOfEmptyPagesStopsWhenItsClientHasGone() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDownloadOfEmptyPagesStopsWhenItsClientHasGone(boolean resets) throws IOException, InterruptedException {
         CountDownLatch unread = new CountDownLatch(PAGES);
         Executor slowly = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
         Route silent = Route.get("/v1/silent", "Pages that are only added up")
@@ -37,7 +37,7 @@ class AbandonedDownloadTest {
             Socket socket = new Socket(
                     InetAddress.getLoopbackAddress(), cluster.api().address().getPort());
             try (RawConnection connection = new RawConnection(socket)) {
-                socket.setSoLinger(true, 0);
+                socket.setSoLinger(resets, 0);
                 connection.send("GET /v1/silent HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + FakeCluster.ADMIN
                         + "\r\n\r\n");
                 assertThat(connection.readHead().status()).isEqualTo(200);
@@ -46,7 +46,7 @@ class AbandonedDownloadTest {
             long left;
             do {
                 left = unread.getCount();
-            } while (!unread.await(1, TimeUnit.MINUTES) && unread.getCount() < left);
+            } while (!unread.await(2, TimeUnit.SECONDS) && unread.getCount() < left);
 
             assertThat(unread.getCount()).as("all pages were read for nobody").isPositive();
         }

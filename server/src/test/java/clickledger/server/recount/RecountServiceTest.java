@@ -288,6 +288,31 @@ class RecountServiceTest {
     }
 
     @Test
+    void aListsFailureIsReportedUntilAnotherAttemptHasEnded() {
+        archive("a", 1, START_MS);
+        FindingLists.Read read = new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null);
+        onOpen = _ -> {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the cache is too small");
+        };
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> service.findings(read).join())
+                                .hasMessageContaining("the cache is too small"));
+        CompletableFuture<Done> goesOn = new CompletableFuture<>();
+        onOpen = _ -> goesOn.join();
+
+        try {
+            assertThatThrownBy(() -> service.findings(read).join()).hasMessageContaining("the cache is too small");
+        } finally {
+            goesOn.complete(Done.DONE);
+        }
+
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> service.findings(read).join().conflicts().isEmpty());
+    }
+
+    @Test
     void aRecountThatStandsStillIsRefusedAndGoesOnWhenTheDiskDoes() {
         beImpatient();
         archive("a", 1, START_MS);
