@@ -195,7 +195,7 @@ groups:
           runbook: docs/runbooks.md#certificaterefused
 
       - alert: OffloadCopiesMissing
-        expr: max(clickledger_offload_copies_missing) == 1
+        expr: max by (job) (clickledger_offload_copies_missing) == 1
         for: 10m
         labels: {severity: page}
         annotations:
@@ -211,7 +211,7 @@ groups:
           runbook: docs/runbooks.md#offloadfailing
 
       - alert: BackupBehind
-        expr: time() - max(clickledger_backup_complete_through_seconds) > 3 * max(clickledger_backup_interval_seconds > 0)
+        expr: time() - max by (job) (clickledger_backup_complete_through_seconds) > 3 * max by (job) (clickledger_backup_interval_seconds > 0)
         for: 5m
         labels: {severity: page}
         annotations:

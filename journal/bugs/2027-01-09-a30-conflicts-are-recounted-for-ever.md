@@ -1,4 +1,4 @@
-# A period's conflicts can get 503 for minutes, or for ever (open)
+# A period's conflicts could get 503 for minutes, or for ever
 
 A30. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
@@ -6,6 +6,7 @@ A30. **Found by** the independent review of what 0.4.0 admits, which a model mad
 
 **Cause.** `FindingRoutes.fill` starts the shards' lists in turn. `FindingLists.makeAndRead` forgets a failure once one caller has seen it, so the next starts again.
 
-**Suggested fix,** not tried. Start all the lists at once, and keep and report a failure.
+**Fix.** While one shard's list is being made, the next eight are begun too. A node makes one at a time, so that helps by as many nodes as recount them.
+A list's last failure is reported until another attempt has ended, so the reader tries the other replicas and then hears the cause.
 
-**Test.** None yet.
+**Tests.** `FindingSourcesTest.theLaterShardsListsAreMadeMeanwhile` and `RecountServiceTest.aListsFailureIsReportedUntilAnotherAttemptHasEnded`. Neither case was run on real nodes.

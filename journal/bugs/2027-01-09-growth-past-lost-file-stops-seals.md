@@ -1,4 +1,4 @@
-# A growth past a lost file stops all sealing (open)
+# A growth past a lost file stopped all sealing (open for files of attempts)
 
 **Found by** the independent check of the core in 0.4.1, made by a model, from reading the fix of [K127](2027-01-09-k127-lost-file-blocks-growth.md). That fix brought it in.
 It takes one file of a sealed day that all replicas have lost, and a growth onto a new node. No click is lost, and `status` names the file.
@@ -14,7 +14,8 @@ The child's node has no index, and can make one only from all the day's files. `
 
 **A wrong guess.** A first script grew within the one node, and held. An index is named after its day's files, so a child shares that of a parent on its node.
 
-**A suggested fix,** not tried. Let a child do without a file only if no recount can reach it any more. That has the growth wait again for up to 190 days, so `growth_waits_for` should say why.
-To end that too, a recount must be able to fetch another node's index.
+**Fix, in part.** Before the fence, a child no longer does without a file of verdicts, so the growth waits and names the file, as in 0.4.0. It does so whatever the file's age.
+That is the case in which any verdict at all stopped the seal. `InheritedFilesTest.aLostFileOfVerdictsHoldsTheFenceUpUntilItIsBack` failed without it.
 
-**The test** is `known-issues/promises/growth_past_lost_file_stops_seals.py`. It has none in Java.
+**What is left,** by reading. After a growth past a lost file of attempts, a void that names a time near that file's day needs the day's index, which the child's node can't make.
+A recount that moves to another replica meets the same. Waiting for those files too would bring K127 back whole. To end both, a recount must be able to fetch another node's index. That case has no test.

@@ -6,6 +6,8 @@ K118. **Found by** the independent check of backups, restores and offloading, ma
 
 **Cause.** `SourcesRoute` and `FindingLists` each have one thread, and fetch their files on it. `ArchiveFiles.read` sets no limit on the wait for a bucket.
 
+`SourcesRoute` now waits for files outside its turn, so only the conflicts are left.
+
 **Suggested fix.** Fetch the files before taking the thread, and give up on a bucket as soon as other queries do. It has not been tried.
 
-**Test.** `SourcesRouteTest.aDayWhoseBucketsHangHoldsUpNoOther`. The conflicts have none.
+**Test.** `SourcesRouteTest.aDayWhoseBucketsHangHoldsUpNoOther` passes. The conflicts have none.

@@ -1,4 +1,4 @@
-# A day with many long credits can't be exported (open)
+# A day with many long credits could not be exported
 
 K134. **Found by** the independent check of sizes and limits, made by a model, on 0.4.0.
 
@@ -6,6 +6,7 @@ K134. **Found by** the independent check of sizes and limits, made by a model, o
 
 **Cause.** `ExportWriter` ends files and row groups by their rows alone. One group then holds 750 MB of text, and its database has 1 GiB.
 
-**Suggested fix.** End both by their bytes too. It has not been tried.
+**Fix.** A file ends once its rows take 128 MiB as text. That replaces the limit of 2,000,000 rows, and bounds each row group too.
+DuckDB's own `ROW_GROUP_SIZE_BYTES` was not tried: the whole file's table would still have had to fit in the spill.
 
-**Test.** `ExportWriterTest.manyCreditsWithTheLongestReasonsAreWritten`.
+**Test.** `ExportWriterTest.manyCreditsWithTheLongestReasonsAreWritten`, which failed before. The check's script passes on a real node, with its export and `verify`.

@@ -1,4 +1,4 @@
-# Pages of credits and abandoned journals take other reads' room (open)
+# Pages of credits and abandoned journals took other reads' room
 
 K136. **Found by** the independent check of sizes and limits, made by a model, on 0.4.0.
 
@@ -7,6 +7,9 @@ Separately, eleven reads of `journal.csv` whose clients had gone kept three core
 
 **Cause.** `CreditRoutes` reserves 800 bytes a row, but `BookReader.list` fills a page up to a million characters. `Download.next` goes through empty pieces without writing, and `Connection.channelInactive` doesn't tell an exchange that is streaming.
 
-**Suggested fix.** End a page at the bytes that were reserved for it, and tell the streaming exchange of the close. It has not been tried.
+**Fix.** The two routes end a page of credits where its JSON would pass what was reserved. They do so on the node that answers, so no request between nodes changes.
+A download hands its empty pieces to `ReplyWriter`, which ends it if the connection is closed, or if the client's input has ended and nothing was written for a second.
 
-**Test.** `SendingIssuesTest.aPageOfCreditsEndsNearTheRoomThatItReserved` and `AbandonedDownloadTest`.
+**Not chosen.** Telling every streaming exchange that its client's input has ended. That would cut off a client that closes its half and goes on reading, which works today.
+
+**Tests.** `SendingIssuesTest.aPageOfCreditsEndsNearTheRoomThatItReserved` and `AbandonedDownloadTest`, which failed before. Both scripts pass on real nodes.

@@ -1,4 +1,4 @@
-# With `ca.key` lost, a dead machine of three can't be replaced (open)
+# With `ca.key` lost, a dead machine of three could not be replaced
 
 K141. **Found by** the independent check of the upgrade, tokens and runbooks, made by a model, on 0.4.0.
 
@@ -6,6 +6,7 @@ K141. **Found by** the independent check of the upgrade, tokens and runbooks, ma
 
 **Cause.** `CertificatesCommand.requireHeard` wants word from every node, and no certificate can be issued without the old key until `renew` has run.
 
-**Suggested fix.** Let the steps pass over nodes that are down, and warn that those must be replaced. It has not been tried.
+**Fix.** While the admin folder has no key, `add-ca` and `renew` pass over nodes that are down, and say so. They still write those nodes' files. After `renew` there is a key, so the machine can be replaced.
+With a key, and in `drop-ca`, every node must answer as before.
 
-**Test.** `LostAdminFolderTest.aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey`.
+**Test.** `LostAdminFolderTest.aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey`, which failed before.

@@ -1,4 +1,4 @@
-# A second cluster silences `BackupBehind`, and a storing replica lags unseen (open)
+# A second cluster silenced `BackupBehind`, and a storing replica lagged unseen
 
 K143. **Found by** the independent checks of outside programs and of earlier checks' leads, made by a model, on 0.4.0.
 
@@ -7,6 +7,9 @@ Separately, with a `copy.rate` of 16k at 10,000 attempts a second, a storing rep
 
 **Cause.** The alert's `max` has no `by (job)`, and nor has that of `OffloadCopiesMissing`. `CheckpointMirror.whyStuck` counts failed rounds, and a slow one doesn't fail.
 
-**Suggested fix.** Add `by (job)`, with which the check passed. Let a replica that is several segments behind compute, and report it; that has not been tried.
+**Fix.** Both alerts go by `job`. A storing replica counts as stuck once one copy of a checkpoint takes over a minute. It then computes for 16 minutes, as after failed copies, and logs why.
+A lag in segments was the other choice, but a replica learns of newer checkpoints only between copies.
 
-**Test.** `OnCallTest.anotherClustersFreshSnapshotDoesNotSilenceBackupBehind`. The lagging replica has none.
+**Cost.** A very large merged file on a slow link now makes a storing replica compute for a while.
+
+**Tests.** `OnCallTest.anotherClustersFreshSnapshotDoesNotSilenceBackupBehind` and `StoringReplicaTest.oneThatCopiesMoreSlowlyThanTheFilesGrowMakesItsOwn`. Both failed before.

@@ -86,6 +86,10 @@ final class HandOverScript {
             return last;
         }
 
+        boolean isReached() {
+            return last != null;
+        }
+
         void open() {
             gates.remove(this);
         }

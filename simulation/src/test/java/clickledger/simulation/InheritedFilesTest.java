@@ -94,6 +94,30 @@ class InheritedFilesTest {
         script.end();
     }
 
+    /** A child's node has no index of that day, so its recount would need the file for any verdict. */
+    @Test
+    void aLostFileOfVerdictsHoldsTheFenceUpUntilItIsBack() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.sendVoid(script.send(script.moving()));
+        sealAfter(script, 3);
+        Node first = script.world.node(1);
+        String path = first.dataDisk().paths(PARENT + "/files/verdicts-.*").getFirst();
+        byte[] content = first.dataDisk().peek(path);
+        for (Node node : script.world.nodes()) {
+            node.expectDamagedFiles();
+            node.dataDisk().delete(path);
+        }
+
+        HandOverScript.Gate fence = script.hold(PARENT, HandOver.Fence.class);
+        script.operator.want(1);
+        script.pass(120_000);
+        assertThat(fence.isReached()).as("the fence").isFalse();
+
+        first.dataDisk().replace(path, content);
+        fence.awaitRequest();
+        script.end();
+    }
+
     @Test
     void aFileOfAClosedDayThatTheParentHasLostHoldsUpNeitherTheFenceNorTheOpening() throws IOException {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());

@@ -153,6 +153,26 @@ class StoringReplicaTest {
     }
 
     @Test
+    void oneThatCopiesMoreSlowlyThanTheFilesGrowMakesItsOwn() {
+        start(UnaryOperator.identity());
+        world.nodes().forEach(node -> node.setCopyRate("1k"));
+        world.nodes().forEach(node -> node.kill());
+        world.nodes().forEach(node -> node.start());
+        world.scheduler().runFor(150_000);
+        Member standby = storing(CLICKS).getFirst();
+
+        for (int i = 0; i < 10; i++) {
+            schedule.sendThenSkip(2000, MINUTE_MS);
+        }
+        world.scheduler().runFor(5000);
+        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
+        world.scheduler().runFor(90_000);
+
+        assertThat(standby.disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+        assertThat(standby.duty()).isNotEqualTo(Duty.STORING);
+    }
+
+    @Test
     void oneThatLacksFilesGoesOnComputingAndSaysSo() {
         Set<Integer> lacking = new HashSet<>();
         start(real -> (context, checkpoint) -> Interposer.wrap(

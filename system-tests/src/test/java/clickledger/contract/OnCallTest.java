@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import clickledger.support.Command;
 import clickledger.support.QuickStart;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,7 +94,6 @@ class OnCallTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "got: nil")
     void anotherClustersFreshSnapshotDoesNotSilenceBackupBehind() throws IOException, InterruptedException {
         assertPromtoolPasses(RULE_TESTS.resolveSibling("alerts-of-two-clusters-test.yml"));
     }

@@ -17,7 +17,6 @@ import clickledger.cluster.net.NodeTls;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
-import clickledger.testkit.KnownIssue;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -81,18 +80,27 @@ class LostAdminFolderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "doesn't say whom it trusts")
     void aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey() throws IOException {
         LocalCluster.Shape shape = new LocalCluster.Shape(3, NOON, Map.of("shards", "1"), true);
         try (EmbeddedCluster cluster = new EmbeddedCluster(admin, shape, Node.Environment.REAL)) {
-            Files.delete(admin.resolve("ca.key"));
+            local = LocalCluster.open(admin);
             // The others restart, so that neither remembers what the lost one said.
             List.of(3, 2, 1).forEach(cluster::stop);
             cluster.start(1);
             cluster.start(2);
             await("status", status -> assertThat(status.out()).contains("only 2 of 3"));
 
-            run(step("add-ca")).succeeded();
+            awaitRefusal(step("add-ca"), "node 3 doesn't say whom it trusts");
+
+            Files.delete(admin.resolve("ca.key"));
+            await(step("add-ca"), added -> assertThat(added.succeeded().err()).contains("node 3 is down"));
+            deliver("add-ca", List.of(1), "ca.pem");
+            awaitRefusal(step("renew"), "node 2 doesn't trust the newest authority");
+            deliver("add-ca", List.of(2), "ca.pem");
+            await(step("renew"), Command::succeeded);
+
+            assertThat(admin.resolve("ca.key")).exists();
+            awaitRefusal(step("drop-ca"), "node 3 doesn't say whom it trusts");
         }
     }
 

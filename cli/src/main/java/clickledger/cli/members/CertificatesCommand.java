@@ -9,6 +9,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.net.Certificates;
 import clickledger.storage.disk.Durable;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public final class CertificatesCommand {
     record Node(
             int id,
             String host,
+            @JsonIgnore boolean isDown,
             List<String> trusts,
             @Nullable String signedBy,
             @Nullable String refusal) {
@@ -44,6 +46,7 @@ public final class CertificatesCommand {
             return new Node(
                     health.get("id").intValue(),
                     NodeAddress.ofUrl(health.get("url").stringValue()).host(),
+                    health.get("state").stringValue().equals("down"),
                     said.path("trusts").valueStream().map(JsonNode::stringValue).toList(),
                     said.path("signed_by").stringValue(null),
                     said.path("refusal").stringValue(null));
@@ -71,6 +74,19 @@ public final class CertificatesCommand {
                 throw new ConfigException(out + " exists already; name a new folder");
             }
             return nodes(cluster);
+        }
+
+        /** Without a key no node can be replaced, so a step that leads to one can't wait for those that are down. */
+        List<Node> awaited(List<Node> nodes, CertificateAuthority authority) {
+            if (authority.hasKey()) {
+                return nodes;
+            }
+            nodes.stream()
+                    .filter(Node::isDown)
+                    .forEach(node -> output.progress(
+                            "node %s is down and is passed over; give it each step's files before it starts, or replace it after renew",
+                            node.id()));
+            return nodes.stream().filter(node -> !node.isDown()).toList();
         }
 
         Path folderOf(Node node) throws IOException {
@@ -113,7 +129,7 @@ public final class CertificatesCommand {
     void addAuthority(@Mixin Step step) throws IOException {
         CertificateAuthority authority = authority(step.cluster);
         List<Node> nodes = step.begin();
-        requireHeard(nodes);
+        requireHeard(step.awaited(nodes, authority));
         authority.addSuccessor();
         for (Node node : nodes) {
             authority.writeTrust(step.folderOf(node));
@@ -129,7 +145,7 @@ public final class CertificatesCommand {
         List<Node> nodes = step.begin();
         List<String> all = fingerprints(authority);
         requireAll(
-                nodes,
+                step.awaited(nodes, authority),
                 node -> node.trusts().contains(all.getLast()),
                 "doesn't trust the newest authority; give it the ca.pem from: clickledger certificates add-ca");
         authority.signWithNewest();

@@ -82,6 +82,10 @@ public final class CertificateAuthority {
         return successorWaits() ? certificates().getFirst() : certificates().getLast();
     }
 
+    public boolean hasKey() {
+        return Files.exists(adminDir.resolve(KEY_FILE));
+    }
+
     /** Makes a second authority, unless one waits already. It needs no old key. */
     public void addSuccessor() throws IOException {
         if (certificates().size() == 1) {

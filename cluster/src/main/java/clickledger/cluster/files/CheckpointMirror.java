@@ -55,6 +55,7 @@ public final class CheckpointMirror {
     private static final long PAUSE_MS = 1000;
 
     private static final int ROUNDS_UNTIL_STUCK = 15;
+    private static final long LONGEST_ROUND_MS = 60_000;
     private static final long REACH_POLL_MS = 50;
     private static final int REACH_POLLS = 20;
 
@@ -69,6 +70,7 @@ public final class CheckpointMirror {
 
     private boolean hasSwept;
     private int failedRounds;
+    private long lastRoundEndedMs;
     private String obstacle = "";
 
     /** Of asking one source, the least first. */
@@ -83,17 +85,22 @@ public final class CheckpointMirror {
         this.copier = copier;
         this.owner = owner;
         folder = run.files.folder();
-        fetchPace = new FetchPace(run.loop.elapsedMs());
+        lastRoundEndedMs = run.loop.elapsedMs();
+        fetchPace = new FetchPace(lastRoundEndedMs);
     }
 
     /** Why it has long been unable to take the others' checkpoints. Its log then grows, unless it makes its own. */
     public Optional<String> whyStuck() {
+        if (run.loop.elapsedMs() - lastRoundEndedMs > LONGEST_ROUND_MS) {
+            return Optional.of("copying one takes over a minute; see copy.rate");
+        }
         return failedRounds >= ROUNDS_UNTIL_STUCK ? Optional.of(obstacle) : Optional.empty();
     }
 
     void start() {
         run.repeat(() -> run.loop.after(PAUSE_MS).thenCompose(_ -> round()).thenAccept(outcome -> {
             failedRounds = outcome == Outcome.FAILED ? failedRounds + 1 : 0;
+            lastRoundEndedMs = run.loop.elapsedMs();
         }));
     }
 

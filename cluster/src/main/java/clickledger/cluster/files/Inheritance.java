@@ -277,15 +277,18 @@ public final class Inheritance {
                         : own.borrowFromAny(file, 0)
                                 .thenCompose(ofChild -> ofChild.copied()
                                         ? admit(file)
-                                        : CompletableFuture.completedFuture(doWithout(named, parent, ofParent))));
+                                        : CompletableFuture.completedFuture(
+                                                doWithout(named, parent, ofParent, urgent))));
     }
 
     /**
      * Says whether the parent serves without this file of a closed day, so that the child may too. All its voters must say so before the
      * fence. After it a majority will do for a replica that was there before, since any node may be down by then.
+     * A lost file of verdicts holds the fence up: the parent's recount may have an index of it, but the child's would need it every day.
      */
-    private boolean doWithout(NamedFile named, ShardId parent, FileCopier.Search search) {
+    private boolean doWithout(NamedFile named, ShardId parent, FileCopier.Search search, boolean isFenced) {
         boolean isLost = !named.file().equals(named.listed())
+                && (isFenced || !named.file().name().startsWith(ArchiveNames.VERDICTS_PREFIX))
                 && !search.away()
                 && own.services().peers().replicas(parent).values().stream()
                         .filter(ReplicaReport::leading)

@@ -43,6 +43,7 @@ public final class Node {
     private final Scheduler scheduler;
     private final int id;
     private final String logKeep;
+    private String copyRate = Setting.COPY_RATE.fallback();
     private final Promises promises = new Promises(this);
     private final DamageExcuses excuses = new DamageExcuses(this);
     private SimulatedDisk data;
@@ -429,6 +430,11 @@ public final class Node {
         disturb();
     }
 
+    /** From its next start on. */
+    public void setCopyRate(String rate) {
+        copyRate = rate;
+    }
+
     public void trace(String event) {
         scheduler.trace(() -> "node " + id + " " + event);
     }
@@ -443,6 +449,8 @@ public final class Node {
                 "1k",
                 "scrub.rate",
                 scrubsSlowly ? "64k" : Setting.SCRUB_RATE.fallback(),
+                "copy.rate",
+                copyRate,
                 "log.keep",
                 logKeep,
                 "node.generation",

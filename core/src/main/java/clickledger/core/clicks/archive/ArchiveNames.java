@@ -14,8 +14,10 @@ import java.util.regex.Pattern;
 
 /** Names archive files after their segment and their content, so that one name never has two contents. */
 public final class ArchiveNames {
+    public static final String VERDICTS_PREFIX = "verdicts-";
+
     /** Of the segments' files. */
-    static final List<String> PREFIXES = List.of("attempts-", "verdicts-");
+    static final List<String> PREFIXES = List.of("attempts-", VERDICTS_PREFIX);
 
     public static final String DAY_PREFIX = "manifest-";
     private static final int HASH_DIGITS = 16;
