@@ -1,4 +1,4 @@
-# A growth that was stopped still adds a shard (open)
+# A growth that was stopped still added a shard
 
 **Found by** the independent check of the core in 0.4.1, made by a model. Its random load stopped growths, and three stops that came during a copy were followed by a new shard. It takes plain use. No click is lost.
 
@@ -10,8 +10,7 @@ That happened in three of four runs. In the other, the copy was slower, and its 
 **The cause.** `Grower.step` gives `HandOverDriver.drive` one reading of `isWanted`. `warmAndFence` then runs the last copy and up to six rounds of warming, and sends the fence with no second look.
 Each round may take 5 s and a checkpoint. By the code, a removal that stops a growth, as in the fix of K129, is passed over in the same way.
 
-**A suggested fix,** not tried. Look at the roster before each round and just before the fence, where `requireSpareNodes` does. A stop that comes after the fence can't hold, so its answer should say that.
+**The fix.** The driver reads the roster again just before the fence, and calls the plan off in its place. A stop that is logged while the fence is on its way can't hold, which the manual now says.
 
-**The test** is `known-issues/promises/stopped_growth_goes_on.py`.
-
-**Expected to fail:** `StoppedGrowthTest.aStopDuringTheWarmingAddsNoShard`.
+**The test,** `StoppedGrowthTest.aGrowthThatIsStoppedDuringItsLastCopyAddsNoShard`, holds the copy until the stop is logged. It failed without the fix.
+So did the check's own `aStopDuringTheWarmingAddsNoShard`.

@@ -1,4 +1,4 @@
-# `nodes trust` gives its word to a node that refuses the token (open)
+# `nodes trust` gave its word to a node that refused the token
 
 **Found by** the independent check of the upgrade and the runbooks, from a lead of the check of permissions.
 
@@ -12,9 +12,10 @@
 **Cause.** `NodesCommand.vouchFor` makes two calls, and the client takes the nodes in turn. The `GET` is repeated until it meets the node that takes the token, so the `POST` goes to the next.
 It is not repeated after a 503, on purpose, though the run that it names would now make that safe.
 
-**Suggested fix,** not tried. Send the word to the node that has answered the `GET`.
+**Fix.** A word that gets 503 goes to the next node at once, ten times at most. It names its run, so a repeat can't vouch for another disk.
 
 **A second fault** was in the runbook. If `admin` is revoked, as the manual allows, deleting `seen-tokens` lets no token in: `admin` got 401, and an operator's token 503.
 A new admin token did get in, and the runbook now says so.
 
-**Test.** `known-issues/operator/trust_meets_the_wrong_node.py`, in the resources of the system tests. With `--revoked` it follows the corrected runbook.
+**Test.** `NodesCommandTest.aWordGoesOnPastNodesThatCannotCheckItsToken` failed without the fix.
+Its neighbour demanded that a word with a 503 be sent only once. It now demands that the command ends with 1 after ten, which all name the same run.

@@ -59,6 +59,9 @@ final class HandOverScript {
     /** The nodes on which the child's copies don't end. */
     final Set<Integer> slowToCopy = new HashSet<>();
 
+    /** The nodes on which one of those has begun. */
+    final Set<Integer> copyingSlowly = new HashSet<>();
+
     /** Whether the child's nodes hear who its first voters are. */
     boolean tellsFounders = true;
 
@@ -322,6 +325,7 @@ final class HandOverScript {
                                 : send.get());
             }
             if (method.equals("inherit") && slowToCopy.contains(context.node())) {
+                copyingSlowly.add(context.node());
                 CompletableFuture<Done> quick = new CompletableFuture<>();
                 completeOnceQuick(context, quick);
                 return quick.thenCompose(_ -> (CompletableFuture<?>) call.get());

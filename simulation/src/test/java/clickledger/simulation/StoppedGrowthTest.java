@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.HandOver;
 import clickledger.simulation.world.Node;
-import clickledger.testkit.KnownIssue;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +28,22 @@ class StoppedGrowthTest {
     }
 
     @Test
+    void aGrowthThatIsStoppedDuringItsLastCopyAddsNoShard() {
+        script.send(script.moving());
+        script.world.nodes().forEach(node -> script.slowToCopy.add(node.id()));
+        script.operator.want(1);
+        script.await("a copy begins", () -> !script.copyingSlowly.isEmpty());
+
+        script.operator.want(0);
+        script.slowToCopy.clear();
+        script.operator.awaitEnd();
+
+        assertThat(script.world.roster().shardMap(script.world.spec()).has(CHILD))
+                .isFalse();
+        script.end();
+    }
+
+    @Test
     void aFounderKeepsItsEmptyLogForAsLongAsItIsNotTold() {
         script.tellsFounders = false;
         script.operator.want(1);
@@ -47,7 +62,6 @@ class StoppedGrowthTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the births after a stop")
     void aStopDuringTheWarmingAddsNoShard() {
         script.send(script.moving());
         HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);

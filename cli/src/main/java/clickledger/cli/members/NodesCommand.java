@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 public final class NodesCommand {
     private static final String ID = "The node's id.";
     private static final int TRIES_OF_TRUST = 3;
+    private static final int REFUSALS_OF_TRUST = 10;
 
     /** The options of every {@code nodes} command. */
     static final class Common {
@@ -215,7 +216,16 @@ public final class NodesCommand {
                     "node " + id + " has only just started; if its disk is still no old copy, run this again");
         }
         Map<String, String> word = Map.of("run", present.required("run").stringValue());
-        return pastSilentNodes(() -> client.post(path, word));
+        // With no quorum, perhaps only one node can check the token. Each try takes the next, and none waits.
+        for (int refusals = 1; ; refusals++) {
+            try {
+                return pastSilentNodes(() -> client.post(path, word));
+            } catch (ApiException failure) {
+                if (refusals == REFUSALS_OF_TRUST || failure.status() != 503 || failure.getCause() != null) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     /** With no quorum no node is ready, so the client can't tell a paused one beforehand. Each try takes the next. */

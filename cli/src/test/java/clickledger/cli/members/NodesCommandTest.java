@@ -20,14 +20,23 @@ class NodesCommandTest {
     private final List<String> posts = new CopyOnWriteArrayList<>();
 
     private volatile boolean ignoresTheFirstWord;
+    private volatile int refusals;
 
     @TempDir
     Path folder;
 
     @Test
     void trustInANodeThatIsDownDoesNotWaitForItsNextBoot() throws IOException {
+        refusals = Integer.MAX_VALUE;
         assertThat(trustANodeThatHasRunFor(3_600_000)).isOne();
-        assertThat(posts).containsExactly("{\"run\":\"a1\"}");
+        assertThat(posts).hasSize(10).containsOnly("{\"run\":\"a1\"}");
+    }
+
+    @Test
+    void aWordGoesOnPastNodesThatCannotCheckItsToken() throws IOException {
+        refusals = 2;
+        assertThat(trustANodeThatHasRunFor(3_600_000)).isZero();
+        assertThat(posts).hasSize(3).containsOnly("{\"run\":\"a1\"}");
     }
 
     @Test
@@ -44,7 +53,7 @@ class NodesCommandTest {
         assertThat(posts).containsExactly("{\"run\":\"a1\"}", "{\"run\":\"a1\"}");
     }
 
-    /** The first word gets 503, or no answer. Gives the exit code. */
+    /** The first words get 503, or no answer. Gives the exit code. */
     private int trustANodeThatHasRunFor(long runningMs) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
@@ -56,7 +65,7 @@ class NodesCommandTest {
                 return;
             }
             try (exchange) {
-                exchange.sendResponseHeaders(isPost && posts.size() == 1 ? 503 : 200, 0);
+                exchange.sendResponseHeaders(isPost && posts.size() <= refusals ? 503 : 200, 0);
                 String answer = "{\"shards\": [], \"run\": \"a1\", \"running_ms\": " + runningMs + "}";
                 exchange.getResponseBody().write(answer.getBytes(UTF_8));
             }

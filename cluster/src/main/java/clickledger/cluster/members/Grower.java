@@ -116,7 +116,7 @@ final class Grower {
             // No fence is sent before the founders are logged, so the parent need not be asked.
             return wantsMore(roster) ? CompletableFuture.completedFuture(Done.DONE) : change(plan, Growth::calledOff);
         }
-        return driver.drive(plan, map, wantsMore(roster)).thenCompose(birth -> {
+        return driver.drive(plan, map, () -> wantsMore(rosters.get())).thenCompose(birth -> {
             birth.ifPresent(
                     born -> LOG.info("{} has taken over part of the click ids of {}", born.child(), born.parent()));
             return change(

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -69,15 +70,15 @@ final class HandOverDriver {
     }
 
     /** Gives the birth once only the map is left to log, or nothing once the parent has logged that the plan is called off. */
-    CompletableFuture<Optional<Birth>> drive(Growth.Plan plan, ShardMap map, boolean isWanted) {
+    CompletableFuture<Optional<Birth>> drive(Growth.Plan plan, ShardMap map, BooleanSupplier isWanted) {
         return birthsKnownOf(plan)
                 .thenCompose(known -> {
                     if (known.of(plan.child()).isPresent()) {
                         return CompletableFuture.completedFuture(known);
                     }
-                    return isWanted
-                            ? tooOld().thenCompose(tooOld -> warmAndFence(plan, map, tooOld))
-                            : ask(plan.parent(), new HandOver.CallOff(plan.number()));
+                    return isWanted.getAsBoolean()
+                            ? tooOld().thenCompose(tooOld -> warmAndFence(plan, map, tooOld, isWanted))
+                            : callOff(plan);
                 })
                 .thenCompose(decided -> {
                     rounds = 0;
@@ -121,7 +122,8 @@ final class HandOverDriver {
     }
 
     /** The first copy may take hours, and is asked for again and again, so it forces no checkpoint unless there is none. */
-    private CompletableFuture<HandOver.Births> warmAndFence(Growth.Plan plan, ShardMap map, DropInherited tooOld) {
+    private CompletableFuture<HandOver.Births> warmAndFence(
+            Growth.Plan plan, ShardMap map, DropInherited tooOld, BooleanSupplier isWanted) {
         Function<Checkpoint, CompletableFuture<Done>> warm = stored ->
                 ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), stored, tooOld)));
         long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
@@ -137,9 +139,15 @@ final class HandOverDriver {
                 .thenRun(() -> requireSpareNodes(plan.child()))
                 .thenCompose(_ -> warmUntilShort(plan, warm, Long.MAX_VALUE))
                 .thenRun(() -> requireSpareNodes(plan.child()))
-                .thenCompose(_ -> ask(
-                        plan.parent(),
-                        new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs, tooOld)));
+                .thenCompose(_ -> isWanted.getAsBoolean()
+                        ? ask(
+                                plan.parent(),
+                                new HandOver.Fence(plan.number(), plan.child(), plan.border(), notBeforeMs, tooOld))
+                        : callOff(plan));
+    }
+
+    private CompletableFuture<HandOver.Births> callOff(Growth.Plan plan) {
+        return ask(plan.parent(), new HandOver.CallOff(plan.number()));
     }
 
     static Checkpoint smallEnough(ShardId parent, Checkpoint stored) {
