@@ -1,17 +1,25 @@
-# A gap's replay loses a void that has no event time (open)
+# A gap's replay lost a void that had no event time
 
 **Found by** the independent check of the fixes for time after a restore, made by a model.
 
 **Promise broken.** A recovery that follows the manual bills each click as the old cluster did: the senders repeat their clicks, verdicts and credits (`docs/backup.md`, "The gap").
 
-**How it shows.** An hour after the snapshot, a fraud job voids two clicks by their ids alone: a new one, and then one that is 21 h old. Both are accepted.
+**How it showed.** An hour after the snapshot, a fraud job voids two clicks by their ids alone: a new one, and then one that is 21 h old. Both are accepted.
 The snapshot is restored 14 h after it was taken, and the gap is replayed in the manual's steps. The first void gets `retry`, since its click can't be sent yet, and the second waits behind it.
-After a step of 12 h the second gets `retry`, and once the time has caught up, 200 and `pending`. Its click is billed. With a click that was 3 h old, both voids take effect.
+After a step of 12 h the second got `retry`, and once the time had caught up, 200 and `pending`. Its click was billed. With a click that was 3 h old, both voids took effect.
 
-**Cause.** A void with no time looks for its click within 24 h 5 min of its own stamp. A step gives it a stamp up to 12 h later than the first time, so it reaches that much less far back.
-The steps are sized only for late clicks. By the code, the single leap after a younger snapshot does the same, as it did in 0.4.0. That was not run.
+**Cause.** A void with no time looks for its click within 24 h 5 min of its own stamp. A step or leap gives it a later stamp than the first time, so it reaches that much less far back.
 
-**Suggested fix.** Until the gap is accepted, let such a void reach back from the snapshot's time, and store it with the event time of the click that it found.
-Until then, give repeated voids their `event_time`.
+**No exact fix exists.** The first stamp is lost with the old cluster, and the sender's repeat doesn't carry it. Had the same void first come 5 h later, it would have found no click, and the old cluster would have
+billed it. The snapshot and the replay are the same in both cases. So the suggested fix, to reach back from the snapshot's time, guesses. It would also store the void with a time that it
+didn't give, which makes its own repeat a `conflict`.
 
-**Script.** `system-tests/src/test/resources/known-issues/operator/step_loses_replayed_void.py`.
+**Fix.** Until the gap is accepted, `GapVoids` searches for each void that has neither a time nor a click. If its id has a valid attempt that was within reach at some time since the snapshot, the void is
+rejected as `ambiguous` and not stored, so the same `verdict_id` works with the click's `event_time`. That is answered at once, also while the time lags, so it no longer holds up what is behind it.
+A void with no time gets `retry` between a step and the shard's next stamp. The status is an old one, so no format changes, and the fix holds before an upgrade is finished.
+
+**Cost.** While a gap is open, such voids read the index. A node asks at each start whether the gap is accepted, and until it hears, it rejects a void that would have waited in vain.
+
+**What remains.** A step that falls between a void's lookup and its entry, and is under an hour, is not noticed. A sender that repeats a void after the gap is accepted gets `pending`.
+
+**Tests.** `GapVoidsTest`, and `WriteAnswerTest` for the words. The check's script dropped any item that got 200. With a sender that adds the time when it is told to, it passes with and without its trigger, and is deleted.

@@ -195,6 +195,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public OptionalLong openGapFromMs() {
+        return services.peers().clock().openGapFromMs();
+    }
+
+    @Override
     public void offered(AttemptRows attempts) {
         services.peers().clock().offered(shard(), instance.member.status().term(), attempts);
     }

@@ -128,6 +128,10 @@ public final class NodeClock {
         openGapFromMs = null;
     }
 
+    public synchronized OptionalLong openGapFromMs() {
+        return openGapFromMs == null ? OptionalLong.empty() : OptionalLong.of(openGapFromMs);
+    }
+
     /** For this node's next heartbeat. */
     public synchronized ClockReading reading() {
         return reading(elapsedMs());

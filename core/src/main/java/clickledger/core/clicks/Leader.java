@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
-import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.LineageSearch;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
@@ -46,6 +45,7 @@ final class Leader {
     private final IdIndex ids;
     private final LineageLookups lineageLookups;
     private final VoidLookups voidLookups;
+    private final GapVoids gapVoids;
     private final Outbox outbox;
     private final Archive archive;
     private final long maxOutboxBytes;
@@ -77,6 +77,7 @@ final class Leader {
         HistorySearches steps = new HistorySearches(ids, context.loop());
         lineageLookups = new LineageLookups(ids, context.loop(), machine, steps);
         voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs, steps, lineageLookups);
+        gapVoids = new GapVoids(context, ids);
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -335,18 +336,21 @@ final class Leader {
                         .exceptionally(failure -> {
                             throw refusalOfSearch(failure, request.verdicts().size());
                         })
-                        .thenCompose(found -> {
-                            requireNoBlindWait(request, found);
-                            CompletableFuture<Stored> stored = screenAndStore(request, asSent, found, bytes);
-                            verdictBacklog.add(bytes, stored);
-                            return stored;
-                        }),
+                        .thenCompose(found -> gapVoids.idsOutOfReach(request.verdicts(), found)
+                                .thenCompose(outOfReach -> {
+                                    requireNoBlindWait(request, found, outOfReach);
+                                    CompletableFuture<Stored> stored =
+                                            screenAndStore(request, asSent, found, outOfReach, bytes);
+                                    verdictBacklog.add(bytes, stored);
+                                    return stored;
+                                })),
                 answer);
     }
 
     private CompletableFuture<Stored> screenAndStore(
-            StoreVerdicts request, boolean asSent, VoidLookups.Result found, int bytes) {
-        VerdictScreen screen = new VerdictScreen(request, asSent, found, machine.verdictOutlook(), queuedWaits);
+            StoreVerdicts request, boolean asSent, VoidLookups.Result found, Set<String> outOfReach, int bytes) {
+        VerdictScreen screen =
+                new VerdictScreen(request, asSent, found, outOfReach, machine.verdictOutlook(), queuedWaits);
         boolean hasMisses = !screen.misses().isEmpty();
         CompletableFuture<?> begun = CompletableFuture.allOf(
                 logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
@@ -391,17 +395,13 @@ final class Leader {
     }
 
     /** A void with no time may be of a click that is refused as early, and its wait would end when the cluster time leaps. */
-    private void requireNoBlindWait(StoreVerdicts request, VoidLookups.Result found) {
+    private void requireNoBlindWait(StoreVerdicts request, VoidLookups.Result found, Set<String> outOfReach) {
         if (context.spec().manualClock() || context.clockLagMs() <= ClickRules.MAX_AHEAD_MS) {
             return;
         }
         for (int place = 0; place < request.verdicts().size(); place++) {
             Verdict verdict = request.verdicts().get(place);
-            if (verdict.action() == Verdict.Action.VOID
-                    && verdict.eventTimeMs() == null
-                    && Candidate.named(
-                                    verdict, found.stampMs(), found.candidates().get(place))
-                            .isEmpty()) {
+            if (found.isBlind(verdict, place) && !outOfReach.contains(verdict.clickId())) {
                 throw new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "a void has no event_time and no known click, and the cluster time is behind the machines' clocks;"

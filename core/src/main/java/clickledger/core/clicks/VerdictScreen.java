@@ -33,11 +33,13 @@ final class VerdictScreen {
 
     /**
      * @param asSent whether they come from their sender, who may not retract a rule's void before it is given
+     * @param outOfReach what {@link GapVoids} found
      */
     VerdictScreen(
             StoreVerdicts request,
             boolean asSent,
             VoidLookups.Result found,
+            Set<String> outOfReach,
             Verdicts.Outlook stored,
             QueuedWaits queued) {
         stampMs = found.stampMs();
@@ -60,6 +62,8 @@ final class VerdictScreen {
                                 : id.holdsRetraction(verdict))) {
                     statuses[place] =
                             (isRulesRetractedVoid(id, verdict) ? ItemStatus.RETRACTED : ItemStatus.DUPLICATE).code();
+                } else if (wouldWait && verdict.eventTimeMs() == null && outOfReach.contains(clickId)) {
+                    statuses[place] = ItemStatus.AMBIGUOUS.code();
                 } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
                 } else if (onlyIfFound.contains(place) && misses(id, verdict)) {

@@ -92,10 +92,13 @@ final class VoidLookups {
      * @param lineages likewise
      */
     record Result(
-            long stampMs,
-            List<List<Candidate>> candidates,
-            Map<String, FiledClick> filed,
-            List<LineageRead> lineages) {}
+            long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed, List<LineageRead> lineages) {
+        /** Whether the verdict at this place is a void with neither a time nor a click. */
+        boolean isBlind(Verdict verdict, int place) {
+            return GapVoids.isUntimedVoid(verdict)
+                    && Candidate.named(verdict, stampMs, candidates.get(place)).isEmpty();
+        }
+    }
 
     /**
      * The quick part of the lookup. The future completes on the loop, where the index reads what the reads ahead could

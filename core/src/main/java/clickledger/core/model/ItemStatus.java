@@ -18,7 +18,7 @@ public enum ItemStatus {
     OTHER_TIME(7),
     /** The same for another advertiser. */
     OTHER_ADVERTISER(8),
-    /** A void that is stored but rejected, since two clicks are equally near its event time. */
+    /** A void that is stored but rejected, since two clicks are equally near, or is not stored, since a restore has cost it its click. */
     AMBIGUOUS(9),
     /** A retraction that is not stored, since it was to be only if it found its void. */
     NO_VOID(10),

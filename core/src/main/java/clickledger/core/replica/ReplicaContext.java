@@ -138,6 +138,11 @@ public interface ReplicaContext extends Mends {
     /** How far the cluster time is behind this node's wall clock, after a leap or a long stop; otherwise 0. */
     long clockLagMs();
 
+    /** The time of the snapshot that the cluster was restored from, until this node has heard that the gap is accepted. */
+    default OptionalLong openGapFromMs() {
+        return OptionalLong.empty();
+    }
+
     /** Shows the clock the attempts that this leader was offered, which may pull a lagging cluster time forward. */
     void offered(AttemptRows attempts);
 

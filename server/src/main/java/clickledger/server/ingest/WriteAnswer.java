@@ -63,6 +63,14 @@ public record WriteAnswer(
         /** Of a verdict that its click shard did not simply accept at that stamp. */
         public static ItemResult stored(int index, ItemStatus status, Verdict verdict, long stampMs) {
             Long eventTimeMs = verdict.eventTimeMs();
+            if (status == ItemStatus.AMBIGUOUS && eventTimeMs == null) {
+                return new ItemResult(
+                        index,
+                        Status.REJECTED,
+                        Code.AMBIGUOUS,
+                        "two clicks have this click_id, or its click has grown over 24 h old since the backup that"
+                                + " was restored; send the void again with the click's event_time");
+            }
             boolean foundNoClick = verdict.action() == Verdict.Action.VOID
                     && (status == ItemStatus.PENDING || status == ItemStatus.UNMATCHED);
             // Under version 1 of the rules, a waiting void takes a click of any time.

@@ -3,6 +3,7 @@ package clickledger.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import clickledger.server.http.Json;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
@@ -12,6 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class WriteAnswerTest {
     private static final List<ItemStatus> RARE = List.of(ItemStatus.PENDING, ItemStatus.RETRACTED, ItemStatus.NO_VOID);
+
+    @Test
+    void anAmbiguousVoidWithNoTimeIsAskedForOne() {
+        Verdict untimed = new Verdict("v", "c", Verdict.Action.VOID, null, null, "test");
+
+        ItemResult result = ItemResult.stored(0, ItemStatus.AMBIGUOUS, untimed, 0);
+
+        assertThat(result.status()).isEqualTo(WriteAnswer.Status.REJECTED);
+        assertThat(result.detail()).contains("restored", "send the void again with the click's event_time");
+    }
 
     @Test
     void itsJsonIsWhatJacksonWrites() {

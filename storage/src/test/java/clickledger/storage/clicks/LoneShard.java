@@ -55,6 +55,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     OptionalLong wallClockMs = OptionalLong.of(START_MS);
     long clockLagMs;
+    OptionalLong openGapFromMs = OptionalLong.empty();
     boolean diskLow;
     int formatVersion = FormatVersion.newest();
 
@@ -300,6 +301,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     public long clockLagMs() {
         return clockLagMs;
+    }
+
+    @Override
+    public OptionalLong openGapFromMs() {
+        return openGapFromMs;
     }
 
     @Override
