@@ -43,7 +43,7 @@ Each ran once, unless it says otherwise.
 | Two of five machines were lost, with three replicas, seconds after `nodes add --shards`. Then `--survivor`. Three runs, with other pairs | The growth ended, and all 3,000 clicks were sealed |
 | `FileDamaged`, for a file that a new shard had inherited, hot and cold; `ColdDiskAway`; `OffloadCopiesMissing` | `status` and the alert's metric showed each. After the runbook, `status` was healthy, and the lost files' day verified |
 | A proxy answered 404 for 0.2 s during a restore, five times | It exited with 1, and called no file lost |
-| On 551d741c, with the listing's fix: one wrong name in one listing, at 38 places of a backup | No snapshot was lost, and six backups exited with 1. Three snapshots restored |
+| On 551d741c, with the listing's fix: one wrong name in one listing, at 38 places of a backup | No snapshot was lost, and seven backups exited with 1. Three snapshots restored |
 
 ## Not run
 
