@@ -1,4 +1,4 @@
-# After a credit's answer is lost, the console shows stale words (open)
+# After a credit's answer was lost, the console showed stale words
 
 **Found by** the independent check of the fixes for clients and connectors, made by a model, in Chromium behind a proxy that answered 504. No credit was stored twice.
 
@@ -11,6 +11,6 @@
 
 With no lost answer, both are right.
 
-**Suggested fix,** not tried. Take `entered` out of the address as the next entry is sent, and say so if an unanswered entry is not stored. Load the list again after any outcome.
+**Fix.** `entered` leaves the address as the next entry is sent, an unanswered entry that is not stored is named as such, and the list is read again after any outcome.
 
-**Tests.** `anEntryThatNeverArrivedIsNotConfirmedByTheOneBefore` and `aRepeatListsTheEntryThatWasStored` in `ConsoleMoneyTest`, which drive Chromium against real nodes. There is no other script.
+**Tests.** `anEntryThatNeverArrivedIsNotConfirmedByTheOneBefore` and `aRepeatListsTheEntryThatWasStored` in `ConsoleMoneyTest`, which drive Chromium against real nodes. Both failed before.

@@ -1,6 +1,6 @@
 // @ts-check
 // The form for one credit or charge.
-import { go, href, path } from "../lib/address.js";
+import { changed, go, href, path } from "../lib/address.js";
 import { ApiError, get, getAll, write } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
 import { inCurrency, money } from "../lib/numbers.js";
@@ -24,17 +24,19 @@ const LABELS = {
 };
 
 /**
- * @param {AbortSignal} signal
- * @param {string} [enteredId] of the entry that led to this page
+ * @param {Visit} visit its query names any entry that led to this page
+ * @param {() => void} listAgain
  */
-export function entryCard(signal, enteredId) {
+export function entryCard(visit, listAgain) {
+  const { signal } = visit;
+  const enteredId = visit.query.entered;
   /** By advertiser. This form's retry keeps its id even if another tab has seen the outcome. @type {Map<string, string>} */
   const sentIds = new Map();
   const earlier = h(
     "div",
     { class: "stack" },
-    enteredId && ifStored(enteredId, signal, (entry) => notice("good", "Entered: ", entryWords(entry), ".")),
-    unanswered().map(({ creditId }) => ifStored(creditId, signal, lostAnswerNotice)),
+    enteredId && lookUp(enteredId, signal, (entry) => entry && notice("good", "Entered: ", entryWords(entry), ".")),
+    unanswered().map((sent) => lookUp(sent.creditId, signal, (entry) => lostAnswerNotice(sent, entry))),
   );
   const fields = [
     idField("Advertiser id", "advertiser", { required: true }),
@@ -59,6 +61,8 @@ export function entryCard(signal, enteredId) {
     if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, creditId, signal))))
       return null;
     fill(earlier);
+    // After a reload, the entry before would pass for this one.
+    history.replaceState(null, "", changed(visit, { entered: undefined }));
     sentIds.set(advertiser, creditId);
     markSent(advertiser, creditId);
     const notEntered = await send(values, creditId, signal);
@@ -67,7 +71,8 @@ export function entryCard(signal, enteredId) {
     fill(earlier, notEntered);
     sentIds.delete(advertiser);
     markSeen(advertiser, creditId);
-    if (!notEntered) go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
+    if (notEntered) listAgain();
+    else go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
     return null;
   }
 
@@ -162,27 +167,26 @@ async function find(creditId, signal) {
 /**
  * @param {string} creditId
  * @param {AbortSignal} signal
- * @param {(entry: Api.Credit) => Content} render
+ * @param {(entry: Api.Credit | undefined) => Content} render
  */
-function ifStored(creditId, signal, render) {
-  return loaded(
-    signal,
-    () => find(creditId, signal),
-    (entry) => entry && render(entry),
-  );
+function lookUp(creditId, signal, render) {
+  return loaded(signal, () => find(creditId, signal), render);
 }
 
-/** @param {Api.Credit} entry */
-function lostAnswerNotice(entry) {
+/**
+ * @param {{advertiser: string, creditId: string}} sent
+ * @param {Api.Credit | undefined} entry
+ */
+function lostAnswerNotice({ advertiser, creditId }, entry) {
   function dismiss() {
-    markSeen(entry.advertiser_id, entry.credit_id);
+    markSeen(advertiser, creditId);
     element.remove();
   }
   const element = notice(
     "warn",
-    "Its answer was lost, but this was stored: ",
-    entryWords(entry),
-    ". ",
+    entry
+      ? ["Its answer was lost, but this was stored: ", entryWords(entry), ". "]
+      : `Your last entry for advertiser ${advertiser} got no answer, and is not stored so far. Enter it again; it counts once. `,
     h("button", { type: "button", click: dismiss }, "Understood"),
   );
   return element;

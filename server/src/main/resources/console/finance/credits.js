@@ -1,7 +1,7 @@
 // @ts-check
 // Credits and charges.
 import { go, href } from "../lib/address.js";
-import { h } from "../lib/dom.js";
+import { fill, h } from "../lib/dom.js";
 import { inCurrency, money } from "../lib/numbers.js";
 import { may, session } from "../lib/session.js";
 import { formatMinute } from "../lib/time.js";
@@ -12,7 +12,8 @@ import { numberColumn, pagedTable } from "../ui/table.js";
 import { entryCard } from "./credit-entry.js";
 
 /** @param {Visit} visit */
-export function creditsPage({ query, signal }) {
+export function creditsPage(visit) {
+  const { query, signal } = visit;
   const own = session().identity.advertiser_id;
   const { advertiser_id, period, credit_id } = query;
   const filters = [
@@ -20,17 +21,19 @@ export function creditsPage({ query, signal }) {
     field("Billed to", "period", { type: "date", value: period }),
     field("Credit id", "credit_id", { value: credit_id, maxlength: 128 }),
   ];
+  const table = () => creditsTable(signal, own ?? advertiser_id, { period, credit_id });
+  const list = h("div", {}, table());
   return [
     heading("Credits and charges", {
       about: "Each is a line on the advertiser's next invoice. Only another entry undoes it.",
     }),
-    may("credits") && entryCard(signal, query.entered),
+    may("credits") && entryCard(visit, () => fill(list, table())),
     card(
       "Entries, oldest first",
       form("Filter", filters, (values) => go(href("/credits", values))),
       credit_id !== credit_id?.trim() &&
         notice("warn", "The credit id begins or ends with a space, which counts as part of it."),
-      creditsTable(signal, own ?? advertiser_id, { period, credit_id }),
+      list,
     ),
   ];
 }

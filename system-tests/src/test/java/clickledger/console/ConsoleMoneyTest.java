@@ -4,7 +4,6 @@ import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.ManualCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -111,7 +110,6 @@ class ConsoleMoneyTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the form after an entry that was not stored")
     void anEntryThatNeverArrivedIsNotConfirmedByTheOneBefore() {
         enter(61, "3");
         browser.seesInCard("New entry", "Entered:");
@@ -127,11 +125,11 @@ class ConsoleMoneyTest {
 
         assertThat(browser.textOfCard("New entry"))
                 .as("the form after an entry that was not stored")
-                .doesNotContain("Entered:");
+                .doesNotContain("Entered:")
+                .contains("advertiser 61 got no answer, and is not stored");
     }
 
     @Test
-    @KnownIssue(failsWith = "the list after a repeat")
     void aRepeatListsTheEntryThatWasStored() {
         browser.open("/credits?advertiser_id=62");
         browser.reload();
