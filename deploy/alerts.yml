@@ -295,6 +295,13 @@ groups:
           summary: "The certificate of {{ $labels.instance }} ends within two weeks."
           runbook: docs/runbooks.md#certificateending
 
+      - alert: TokenEnding
+        expr: max by (job) (clickledger_tokens_ending) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} tokens of programs are about to expire, or just have."
+          runbook: docs/runbooks.md#tokenending
+
       - alert: ClicksConflict
         expr: max by (job) (clickledger_seal_last_conflicts) > max by (job) (clickledger_seal_last_attempts) / 10000
         labels: {severity: ticket}

@@ -37,6 +37,7 @@ tests:
       - {series: 'clickledger_certificate_invalid', values: 0x30}
       - {series: 'clickledger_certificate_refused', values: 0x27 1x2}
       - {series: 'clickledger_certificate_end_timestamp_seconds', values: 2000000x30}
+      - {series: 'clickledger_tokens_ending', values: 0x30}
       - {series: 'clickledger_seal_last_attempts', values: 100000x30}
       - {series: 'clickledger_seal_last_conflicts', values: 10x30}
       - {series: 'clickledger_seal_last_unmatched_verdicts', values: 10x30}
@@ -200,6 +201,7 @@ tests:
     input_series:
       - {series: 'clickledger_gateway_attempts_total{result="accepted"}', values: 0+2000x10 20000x20}
       - {series: 'clickledger_certificate_end_timestamp_seconds', values: 1000000x30}
+      - {series: 'clickledger_tokens_ending', values: 1x30}
       - {series: 'clickledger_seal_last_conflicts', values: 11x30}
       - {series: 'clickledger_seal_last_attempts', values: 100000x30}
       - {series: 'clickledger_seal_last_unmatched_verdicts', values: 11x30}
@@ -211,6 +213,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ClicksStopped"}', value: 1}
           - {labels: '{alertname="CertificateEnding"}', value: 1}
+          - {labels: '{alertname="TokenEnding"}', value: 1}
           - {labels: '{alertname="ClicksConflict"}', value: 1}
           - {labels: '{alertname="VerdictsUnmatched"}', value: 1}
           - {labels: '{alertname="RuleFailed"}', value: 1}

@@ -1,6 +1,9 @@
 package clickledger.server.http;
 
+import clickledger.core.replica.Done;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whose a bearer token is. It is called on network threads, for each request, and must not block. */
@@ -19,6 +22,16 @@ public interface Authenticator {
     /** The same, but a node that can't tell whether a token was revoked takes {@code admin} and those that it knew. */
     default @Nullable Caller identifyToDiagnose(String token) {
         return identify(token);
+    }
+
+    /** Whether identifying it would take too long for a network thread, until it has passed {@link #check}. Such a token may only read. */
+    default boolean needsCheck(String token) {
+        return false;
+    }
+
+    /** Does that work on another thread, unless nobody waits for it by then. Fails with a {@link Problem} if the token is false. */
+    default CompletableFuture<Done> check(String token, BooleanSupplier isAbandoned) {
+        return CompletableFuture.completedFuture(Done.DONE);
     }
 
     /** For the audit log: the name of a token that {@link #identify} has refused, if it was revoked. */

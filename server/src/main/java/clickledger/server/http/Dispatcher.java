@@ -73,11 +73,7 @@ final class Dispatcher {
         Exchange exchange = new Exchange(head, (write ? bodies : reads).new Lease());
         try {
             if (head.decoderResult().isSuccess()) {
-                route(
-                        exchange,
-                        KnownHead.contentLength(head),
-                        loop,
-                        write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+                route(exchange, KnownHead.contentLength(head), loop);
             }
         } catch (RuntimeException e) {
             exchange.answer(replyTo(exchange, e));
@@ -88,6 +84,9 @@ final class Dispatcher {
     /** Runs the handler. The future never fails, and may complete on any thread. */
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     CompletableFuture<Reply> run(Exchange exchange, NetworkLoop loop) {
+        if (exchange.checksTokenFirst) {
+            return checkAndRun(exchange, loop).exceptionally(failure -> replyTo(exchange, failure));
+        }
         Body body = Objects.requireNonNull(exchange.body);
         exchange.body = null;
         CompletableFuture<Reply> reply;
@@ -106,6 +105,20 @@ final class Dispatcher {
         return reply.exceptionally(failure -> replyTo(exchange, failure));
     }
 
+    /** A connection runs one such request at a time, so connections take turns, and a flood on one holds up no other. */
+    private CompletableFuture<Reply> checkAndRun(Exchange exchange, NetworkLoop loop) {
+        String token =
+                Objects.requireNonNull(Objects.requireNonNull(exchange.head).token());
+        return authenticator
+                .check(token, exchange::isAbandoned)
+                .thenComposeAsync(
+                        _ -> {
+                            admit(exchange);
+                            return handle(exchange, Bytes.of(new byte[0]), loop);
+                        },
+                        loop);
+    }
+
     /** Counts an answer, and logs it if an auditor needs it. */
     void record(Exchange exchange, int status) {
         Route route = exchange.route;
@@ -113,7 +126,7 @@ final class Dispatcher {
         audit.record(exchange, status);
     }
 
-    private void route(Exchange exchange, long declaredBytes, NetworkLoop loop, int overheadBytes) {
+    private void route(Exchange exchange, long declaredBytes, NetworkLoop loop) {
         String why = refusal;
         if (why != null) {
             throw new Problem(503, "shut_out", why);
@@ -138,14 +151,12 @@ final class Dispatcher {
         exchange.route = route;
         exchange.variables = match.variables();
         if (!route.isOpen()) {
-            exchange.caller = identify(exchange, route, head.token());
-            authorize(exchange.caller, route, match.variables().get("advertiser"));
-            RequestCheck.checkQuery(head.uri(), route.parameters());
-            exchange.lease.assignTo(exchange.caller);
-            exchange.lease.take(overheadBytes);
-        }
-        if (route.admission() != null) {
-            route.admission().accept(Objects.requireNonNull(exchange.caller));
+            String token = head.token();
+            exchange.checksTokenFirst = token != null && authenticator.needsCheck(token);
+            if (exchange.checksTokenFirst) {
+                return;
+            }
+            admit(exchange);
         }
         exchange.body = new Body(
                 head.encoding(),
@@ -153,6 +164,20 @@ final class Dispatcher {
                 route.isOpen() ? 0 : route.maxBodyBytes(),
                 exchange.lease,
                 route.takesBatches() ? loop.spareBody : null);
+    }
+
+    private void admit(Exchange exchange) {
+        RequestHead head = Objects.requireNonNull(exchange.head);
+        Route route = Objects.requireNonNull(exchange.route);
+        Caller caller = identify(exchange, route, head.token());
+        exchange.caller = caller;
+        authorize(caller, route, exchange.variables.get("advertiser"));
+        RequestCheck.checkQuery(head.uri(), route.parameters());
+        exchange.lease.assignTo(caller);
+        exchange.lease.take(head.method().equals(HttpMethod.POST) ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+        if (route.admission() != null) {
+            route.admission().accept(caller);
+        }
     }
 
     private Caller identify(Exchange exchange, Route route, @Nullable String token) {

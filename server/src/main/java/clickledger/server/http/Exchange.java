@@ -29,6 +29,9 @@ final class Exchange {
     Stage stage = Stage.RECEIVING;
     boolean keepAlive;
     boolean owesContinue;
+    /** Whether its token is checked only as it starts to run. It then runs alone, and its body is dropped. */
+    boolean checksTokenFirst;
+
     long receivedBytes;
     String auditNote = "";
     /** Who called, if it has no {@link #caller}. */
@@ -113,6 +116,6 @@ final class Exchange {
     }
 
     boolean takesBatches() {
-        return route != null && route.takesBatches();
+        return route != null && route.takesBatches() && !checksTokenFirst;
     }
 }

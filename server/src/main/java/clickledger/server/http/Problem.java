@@ -57,7 +57,7 @@ public final class Problem extends RuntimeException {
         return new Problem(503, "unavailable", detail);
     }
 
-    static Problem abandoned() {
+    public static Problem abandoned() {
         return unavailable("the connection was closed before this read was done");
     }
 

@@ -159,7 +159,7 @@ public final class Node implements AutoCloseable {
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED,
                         peers.clock()::status),
-                tokens -> SignedTokens.besides(tokens, config),
+                tokens -> SignedTokens.besides(tokens, config, started::push),
                 Stream.concat(
                                 Stream.of(new SourcesRoute(
                                                 services,

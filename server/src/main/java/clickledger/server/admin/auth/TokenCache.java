@@ -23,9 +23,11 @@ import clickledger.server.http.Caller;
 import clickledger.server.http.Problem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,8 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private static final long FIRST_POLL_MS = 50;
     private static final long TIMEOUT_MS = 1_500;
     private static final long FRESH_MS = 10_000;
+    private static final Duration MOST_NOTICE = Duration.ofDays(14);
+    private static final Duration TOLD_AFTER_END = Duration.ofDays(1);
 
     private final Shards shards;
     private final Config config;
@@ -244,6 +248,19 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     private static boolean hasCome(long endMs, ClockStatus clock) {
         return clock.wallMs() >= endMs || (clock.nowMs() != null && clock.nowMs() >= endMs);
+    }
+
+    /** How many of the programs' tokens are in the last quarter of their life and its last two weeks, or ended in the last day. */
+    long endingTokens() {
+        long nowMs = config.clock().get().wallMs();
+        return copy.expiringPrograms.values().stream()
+                .filter(token -> {
+                    long endMs = Objects.requireNonNull(token.expiresAtMs());
+                    long noticeMs = Math.min(
+                            MOST_NOTICE.toMillis(), (endMs - token.created().atMs()) / 4);
+                    return nowMs >= endMs - noticeMs && nowMs - endMs < TOLD_AFTER_END.toMillis();
+                })
+                .count();
     }
 
     /** A sender gives up on 401, so that takes both clocks: a bad time server must not cost clicks. */

@@ -1,5 +1,6 @@
 package clickledger.server.admin.auth;
 
+import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tokens of one history of the control shard, by their hashes. Only the cache's worker changes it. */
 final class TokenCopy {
+    /** A person sees a refusal, and asks for a new token. These may go on failing unseen. */
+    private static final Set<Role> PROGRAMS = Set.of(Role.INGEST, Role.FRAUD, Role.CREDITS, Role.SPEND, Role.BACKUP);
+
     /** A version, and the change that led to it. That has a time and a hash, so no other history has it there. */
     record Place(long version, @Nullable Token last) {
         ReadChanges read(boolean linearizable) {
@@ -37,6 +42,9 @@ final class TokenCopy {
 
     /** Those that have an end. One is here before it is among the callers, and stays, so no reader finds it without its end. */
     final Map<ByteBuffer, Long> expiresAtMs = new ConcurrentHashMap<>();
+
+    /** The programs' tokens that have an end, until they are revoked. */
+    final Map<ByteBuffer, Token> expiringPrograms = new ConcurrentHashMap<>();
 
     /** What a restore has brought, until an operator accepts it. */
     final Map<ByteBuffer, Token> suspended = new ConcurrentHashMap<>();
@@ -120,6 +128,9 @@ final class TokenCopy {
         if (token.revoked() == null) {
             if (token.expiresAtMs() != null) {
                 expiresAtMs.put(hash, token.expiresAtMs());
+                if (PROGRAMS.contains(token.role())) {
+                    expiringPrograms.put(hash, token);
+                }
             }
             callers.put(
                     hash,
@@ -137,6 +148,7 @@ final class TokenCopy {
                 revokedAdmins.add(token.sha256());
             }
             callers.remove(hash);
+            expiringPrograms.remove(hash);
             operators.remove(token.sha256());
         }
         suspended.remove(hash);

@@ -14,6 +14,7 @@ import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -77,6 +78,11 @@ public final class TokenRoutes {
         this.cache = cache;
         adminSha256 = cache.adminSha256();
         node.transport().serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
+        GaugeWithCallback.builder()
+                .name("clickledger_tokens_ending")
+                .help("The programs' tokens that are about to expire or just have, and are not revoked.")
+                .callback(gauge -> gauge.call((double) cache.endingTokens()))
+                .register(node.metrics());
     }
 
     public List<Route> routes() {

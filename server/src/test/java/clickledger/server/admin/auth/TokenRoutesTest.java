@@ -96,6 +96,24 @@ class TokenRoutesTest {
     }
 
     @Test
+    void aProgramsTokenIsToldOfFromNearItsEndUntilItIsRevoked() {
+        expiring("edge", "ingest");
+        expiring("visitor", "operator");
+
+        assertThat(metricsAt(END_MS - 30 * 60_000)).contains("clickledger_tokens_ending 0");
+        assertThat(metricsAt(END_MS - 10 * 60_000)).contains("clickledger_tokens_ending 1");
+        assertThat(metricsAt(END_MS + 25 * 3_600_000)).contains("clickledger_tokens_ending 0");
+        assertThat(metricsAt(END_MS + 3_600_000)).contains("clickledger_tokens_ending 1");
+        revoke(admin, "edge");
+        assertThat(metricsAt(END_MS + 3_600_000)).contains("clickledger_tokens_ending 0");
+    }
+
+    private String metricsAt(long wallMs) {
+        cluster.clock = new ClockStatus(wallMs, wallMs, false, 0);
+        return admin.get("/metrics").text();
+    }
+
+    @Test
     void anOperatorTokenThatExpiresIsNoHeirOfTheLastOneAndCanBeRevokedEarly() {
         TestClient visitor = expiring("visitor", "operator");
 
