@@ -1,4 +1,4 @@
-# A portal key on an unknown curve keeps a node from starting (open)
+# A portal key on an unknown curve kept a node from starting
 
 **Found by** the independent check of the upgrade and the runbooks. It is the rest of K142, and rare.
 
@@ -7,8 +7,8 @@
 **How it showed.** `portal.keys` held a usable RSA key and one on `BP-256`. The node exited with 1, and named the key's position and curve. With an Ed448 key or a short RSA key it started, and logged that.
 A key of the unknown type `AKP` was left out with no line in the log.
 
-**Cause.** `SignedTokens` filters the keys only after `JWKSet.load`, which fails on an EC curve that it doesn't know, and drops an unknown type in silence.
+**Cause.** The keys were filtered only after `JWKSet.load`, which fails on an EC curve that it doesn't know, and drops an unknown type in silence.
 
-**Suggested fix,** not tried. Parse each key by itself.
+**Fix.** `PortalKeys` parses each key by itself, and logs each that it leaves out.
 
-**Test.** `known-issues/operator/unknown_curve_stops_node.py`, in the resources of the system tests.
+**Test.** `SignedTokensTest.soIsOneOnACurveThatTheLibraryLacks`. The check's script passes.

@@ -123,6 +123,7 @@ final class TokenUsers {
                         machine,
                         Secrets.sha256(ADMIN_SECRET),
                         false,
+                        List.of(),
                         () -> new ClockStatus(scheduler.nowMs(), scheduler.nowMs(), false, 0)),
                 new OnNodeLoop(machine, scheduler));
         transport.serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());

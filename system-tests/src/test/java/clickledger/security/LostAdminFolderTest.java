@@ -108,7 +108,7 @@ class LostAdminFolderTest {
         run("token reset-admin").succeeded();
         assertThat(run("token reset-admin").err()).contains("move it away first");
         for (int id = 1; id <= 3; id++) {
-            copy(admin, local.node(id).configDir(), "cluster.def");
+            copy(admin, local.node(id).configDir(), "cluster.def", "replaced-admins");
             cluster.stop(id);
             cluster.start(id);
             await("status --url " + local.node(id).url(), Command::succeeded);

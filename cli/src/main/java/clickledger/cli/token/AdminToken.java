@@ -7,6 +7,8 @@ import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.server.admin.auth.ReplacedAdmins;
 import clickledger.server.admin.auth.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,9 +37,9 @@ final class AdminToken {
         }
         String secret = Secrets.create();
         for (Path folder : defined) {
-            ClusterDefinition.read(folder)
-                    .withAdminToken(Secrets.sha256(secret))
-                    .write(folder);
+            ClusterDefinition before = ClusterDefinition.read(folder);
+            ReplacedAdmins.add(new LocalDisk(folder), before.adminTokenSha256());
+            before.withAdminToken(Secrets.sha256(secret)).write(folder);
         }
         NewCluster.writeAdminToken(directory, secret);
         return file;

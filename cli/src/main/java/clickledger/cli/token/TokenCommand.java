@@ -9,6 +9,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.core.tokens.Role;
+import clickledger.server.admin.auth.ReplacedAdmins;
 import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.http.Values;
 import java.io.IOException;
@@ -140,11 +141,10 @@ public final class TokenCommand {
         output.report(Map.of("token_file", token.toString()), _ -> output.line("%s holds the new admin token.", token));
         if (AdminFolder.isOne(directory)) {
             output.progress(
-                    "Copy %s into each node's configuration folder, and restart the nodes one at a time.",
-                    directory.resolve(ClusterDefinition.FILE));
+                    "Copy %s and %s into each node's configuration folder, and restart the nodes one at a time.",
+                    directory.resolve(ClusterDefinition.FILE), directory.resolve(ReplacedAdmins.FILE));
         }
-        output.progress(
-                "A node takes only the old token until it is restarted. See docs/runbooks.md#a-lost-admin-token");
+        output.progress("A node takes the new token once it is restarted. See docs/runbooks.md#a-lost-admin-token");
     }
 
     private static JsonNode createExpiring(ClickLedgerClient client, Map<String, String> request) {

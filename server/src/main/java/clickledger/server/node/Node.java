@@ -28,6 +28,7 @@ import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.server.admin.auth.ReplacedAdmins;
 import clickledger.server.admin.auth.SignedTokens;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.health.CertificateWatch;
@@ -158,6 +159,7 @@ public final class Node implements AutoCloseable {
                         machine,
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED,
+                        ReplacedAdmins.read(new LocalDisk(config.configDir())),
                         peers.clock()::status),
                 tokens -> SignedTokens.besides(tokens, config, started::push),
                 Stream.concat(

@@ -24,6 +24,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.recount.Scratch;
+import clickledger.server.admin.auth.ReplacedAdmins;
 import clickledger.server.admin.auth.Secrets;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.node.HttpApi;
@@ -122,13 +123,14 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     /** For a new run of a node whose boot folder is {@code boot} in that one. */
-    public TokenCache.Config tokenConfig(Path folder, String adminToken, boolean adminRevoked) {
+    public TokenCache.Config tokenConfig(Path folder, String adminToken, boolean adminRevoked) throws IOException {
         return new TokenCache.Config(
                 new LocalDisk(folder),
                 new LocalDisk(folder.resolve("boot")),
                 System.nanoTime(),
                 Secrets.sha256(adminToken),
                 adminRevoked,
+                ReplacedAdmins.read(new LocalDisk(folder)),
                 () -> clock);
     }
 

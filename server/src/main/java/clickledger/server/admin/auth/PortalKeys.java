@@ -15,6 +15,7 @@ import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.JWTParser;
@@ -22,13 +23,16 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -44,6 +48,9 @@ final class PortalKeys {
     private static final Duration CLOCK_SKEW = Duration.ofMinutes(1);
     private static final String ADVERTISERS = "advertisers";
     private static final int MAX_REMEMBERED = 10_000;
+
+    /** A private or a symmetric key has one of these. */
+    private static final Set<String> SECRET_FIELDS = Set.of("d", "p", "k");
 
     private final int maxRemembered;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -68,25 +75,41 @@ final class PortalKeys {
 
     static JWKSet read(Path file) {
         String setting = "setting portal.keys is " + file + ", which ";
+        List<JWK> usable = new ArrayList<>();
+        boolean hasSecret = false;
         try {
-            JWKSet keys = JWKSet.load(file.toFile());
-            List<JWK> usable =
-                    keys.getKeys().stream().filter(PortalKeys::isUsable).toList();
-            if (usable.isEmpty() || keys.containsNonPublicKeys()) {
-                throw new ConfigException(setting + "must hold only public keys, and at least one of EC or of RSA with "
-                        + MIN_RSA_BITS + " bits or more");
+            Map<String, Object>[] listed =
+                    JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(Files.readString(file)), "keys");
+            if (listed == null) {
+                throw new ParseException("it has no member keys", 0);
             }
-            keys.getKeys().stream()
-                    .filter(key -> !isUsable(key))
-                    .forEach(key -> LOG.warn(
-                            "the key {} in {} is not used, since it is neither of EC nor of RSA with {} bits",
-                            key.getKeyID(),
-                            file,
-                            MIN_RSA_BITS));
-            return new JWKSet(usable);
+            for (Map<String, Object> fields : listed) {
+                hasSecret |= SECRET_FIELDS.stream().anyMatch(fields::containsKey);
+                usableKey(fields, file).ifPresent(usable::add);
+            }
         } catch (IOException | ParseException e) {
             throw new ConfigException(setting + "can't be read as a JWK set: " + e.getMessage());
         }
+        if (usable.isEmpty() || hasSecret) {
+            throw new ConfigException(setting + "must hold only public keys, and at least one of EC or of RSA with "
+                    + MIN_RSA_BITS + " bits or more");
+        }
+        return new JWKSet(usable);
+    }
+
+    /** Each key is parsed by itself, since the library refuses a whole set for one curve that it doesn't know. */
+    private static Optional<JWK> usableKey(Map<String, Object> fields, Path file) {
+        String why = "it is neither of EC nor of RSA with " + MIN_RSA_BITS + " bits";
+        try {
+            JWK key = JWK.parse(fields);
+            if (isUsable(key)) {
+                return Optional.of(key);
+            }
+        } catch (ParseException e) {
+            why = String.valueOf(e.getMessage());
+        }
+        LOG.warn("the key {} in {} is not used: {}", fields.get("kid"), file, why);
+        return Optional.empty();
     }
 
     /** Cheap, unlike the check of a signature. */

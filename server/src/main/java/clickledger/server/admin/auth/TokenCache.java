@@ -79,6 +79,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
      *
      * @param run random
      * @param adminRevoked by the setting {@code admin.token}, which the node passes on to the whole cluster
+     * @param replacedAdmins see {@link ReplacedAdmins}
      */
     public record Config(
             Disk folder,
@@ -86,9 +87,22 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             long run,
             byte[] adminTokenSha256,
             boolean adminRevoked,
+            List<String> replacedAdmins,
             Supplier<ClockStatus> clock) {
-        public Config(Machine machine, byte[] adminTokenSha256, boolean adminRevoked, Supplier<ClockStatus> clock) {
-            this(machine.config(), machine.boot(), machine.random().nextLong(), adminTokenSha256, adminRevoked, clock);
+        public Config(
+                Machine machine,
+                byte[] adminTokenSha256,
+                boolean adminRevoked,
+                List<String> replacedAdmins,
+                Supplier<ClockStatus> clock) {
+            this(
+                    machine.config(),
+                    machine.boot(),
+                    machine.random().nextLong(),
+                    adminTokenSha256,
+                    adminRevoked,
+                    replacedAdmins,
+                    clock);
         }
     }
 
@@ -137,6 +151,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         Futures.whenDone(
                 follow().thenCompose(_ -> passOnLostRevocations())
                         .thenCompose(_ -> passOnAdminRevocation())
+                        .thenCompose(_ -> passOnReplacedAdmin())
                         .exceptionallyCompose(_ -> refreshFromAnyReplica()),
                 (_, failure) -> {
                     if (failure != null) {
@@ -350,6 +365,19 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                                 TIMEOUT_MS)
                         .thenCompose(_ -> follow())
                 : CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    /** One at each poll. A node that has the list but not yet the new definition leaves its own token to the others. */
+    private CompletableFuture<Done> passOnReplacedAdmin() {
+        TokenCopy known = copy;
+        return config.replacedAdmins().stream()
+                .filter(hash -> !hash.equals(adminSha256()) && !known.hasRevoked(hash))
+                .findFirst()
+                .map(hash -> shards.callLeader(ShardId.CONTROL, ReplacedAdmins.creation(hash), TIMEOUT_MS)
+                        .thenCompose(_ -> shards.callLeader(
+                                ShardId.CONTROL, ReplacedAdmins.revocation(hash, adminSha256()), TIMEOUT_MS))
+                        .thenCompose(_ -> follow()))
+                .orElse(CompletableFuture.completedFuture(Done.DONE));
     }
 
     /** Lets a node that starts while the control shard has no leader serve the shards that have one. */

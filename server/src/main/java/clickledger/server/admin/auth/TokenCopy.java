@@ -119,8 +119,16 @@ final class TokenCopy {
                 : callers.containsKey(hash) || suspended.containsKey(hash);
     }
 
+    boolean hasRevoked(String sha256) {
+        return revokedNames.containsKey(hashOf(sha256));
+    }
+
     private static ByteBuffer hashOf(Token token) {
-        return ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
+        return hashOf(token.sha256());
+    }
+
+    private static ByteBuffer hashOf(String sha256) {
+        return ByteBuffer.wrap(HexFormat.of().parseHex(sha256));
     }
 
     private void put(Token token) {
@@ -144,7 +152,7 @@ final class TokenCopy {
         } else {
             revokedNames.put(hash, token.name());
             revoked.add(token);
-            if (token.name().equals(Token.ADMIN)) {
+            if (ReplacedAdmins.isOrWasAdmin(token.name())) {
                 revokedAdmins.add(token.sha256());
             }
             callers.remove(hash);

@@ -232,6 +232,14 @@ class SignedTokensTest {
     }
 
     @Test
+    void soIsOneOnACurveThatTheLibraryLacks() throws IOException {
+        String usable = key.toPublicJWK().toJSONString();
+        Files.writeString(keysFile, "{\"keys\":[" + usable.replace("P-256", "BP-256") + "," + usable + "]}");
+
+        assertThat(PortalKeys.read(keysFile).getKeys()).containsExactly(key.toPublicJWK());
+    }
+
+    @Test
     void theFileMayHoldNoPrivateKey(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("keys.json"), new JWKSet(key).toString(false));
         assertThatThrownBy(() -> PortalKeys.read(file)).hasMessageContaining("only public keys");

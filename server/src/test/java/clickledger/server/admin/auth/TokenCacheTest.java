@@ -605,7 +605,13 @@ class TokenCacheTest {
                 shards,
                 List::of,
                 new TokenCache.Config(
-                        hanging, new LocalDisk(configDir.resolve("boot")), 1, new byte[32], false, () -> shards.clock));
+                        hanging,
+                        new LocalDisk(configDir.resolve("boot")),
+                        1,
+                        new byte[32],
+                        false,
+                        List.of(),
+                        () -> shards.clock));
         try {
             leaderHas(token(null));
             CompletableFuture<?> created = cache.refresh();

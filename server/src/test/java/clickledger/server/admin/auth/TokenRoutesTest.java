@@ -2,7 +2,9 @@ package clickledger.server.admin.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.io.FormatVersion;
@@ -237,6 +239,32 @@ class TokenRoutesTest {
             String secret = secretOf("edge", "ingest");
 
             assertThatThrownBy(() -> cutOff.identify(secret)).hasMessageContaining("can't reach the control shard");
+        }
+    }
+
+    @Test
+    void aReplacedAdminTokenEndsOnANodeThatMissedTheNewDefinition(@TempDir Path renewed, @TempDir Path missed)
+            throws IOException {
+        String next = Secrets.create();
+        ReplacedAdmins.add(new LocalDisk(renewed), Secrets.sha256(FakeCluster.ADMIN));
+        try (TokenCache old = new TokenCache(cluster, List::of, cluster.tokenConfig(missed, FakeCluster.ADMIN, false));
+                TokenCache fresh = new TokenCache(cluster, List::of, cluster.tokenConfig(renewed, next, false))) {
+            old.refresh().join();
+            assertThat(old.identify(FakeCluster.ADMIN)).isNotNull();
+
+            fresh.poll();
+
+            await().until(() -> old.refresh()
+                            .thenApply(_ -> old.identify(FakeCluster.ADMIN))
+                            .join()
+                    == null);
+            fresh.refresh().join();
+            assertThat(fresh.identify(FakeCluster.ADMIN)).isNull();
+            assertThat(fresh.identify(next)).isNotNull();
+        }
+        try (TokenCache restarted =
+                new TokenCache(cluster, List::of, cluster.tokenConfig(missed, FakeCluster.ADMIN, false))) {
+            assertThat(restarted.identifyToDiagnose(FakeCluster.ADMIN)).isNull();
         }
     }
 
