@@ -41,6 +41,7 @@ public final class ClickLedgerClient implements AutoCloseable {
     private final Duration readTimeout;
     private final Duration outageTimeout;
     private final boolean hedging;
+    private final boolean waitsForClusterTime;
     private final int batchItems;
     private final Duration linger;
     private final Batcher clicks;
@@ -71,6 +72,7 @@ public final class ClickLedgerClient implements AutoCloseable {
             new DelayNotices(nodes, underWay, outageTimeout, options.onDelay).start();
         }
         hedging = options.hedging;
+        waitsForClusterTime = options.waitsForClusterTime;
         batchItems = options.batchItems;
         linger = options.linger;
         clicks = new Batcher(nodes, buffer, Batch.Kind.CLICKS, options, this::deliver);
@@ -169,7 +171,7 @@ public final class ClickLedgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<BatchResult> deliver(Batch batch, Consumer<Try> onTry) {
-        return start(new Delivery(nodes, batch, writeTimeout, hedging, onTry));
+        return start(new Delivery(nodes, batch, writeTimeout, hedging, waitsForClusterTime, onTry));
     }
 
     private <T> CompletableFuture<T> start(Retried<T> request) {

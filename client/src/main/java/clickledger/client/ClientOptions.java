@@ -41,6 +41,7 @@ public final class ClientOptions {
     boolean strictOrder;
     boolean routing = true;
     boolean hedging = true;
+    boolean waitsForClusterTime = true;
 
     ClientOptions(List<URI> urls) {
         require(!urls.isEmpty(), "give at least one node's URL");
@@ -136,6 +137,15 @@ public final class ClientOptions {
     /** Without it a late batch of clicks is awaited, and not also sent by another way. Fewer new clicks then come back as duplicates. */
     public ClientOptions hedging(boolean on) {
         this.hedging = on;
+        return this;
+    }
+
+    /**
+     * Without it, items that only wait for a lagging cluster time are handed back at once, with {@link Outcome.Status#RETRY}. It
+     * is for a program that has older ones to send meanwhile, which the time would otherwise pass.
+     */
+    public ClientOptions waitForClusterTime(boolean on) {
+        this.waitsForClusterTime = on;
         return this;
     }
 

@@ -41,6 +41,9 @@ final class Delivery extends Retried<BatchResult> {
 
     private static final Set<String> NOT_STORED = Set.of("overloaded", "unavailable", "shut_out");
 
+    /** Only its detail tells such a retry from one for a shard that is away. */
+    private static final String EARLY = "ahead of the cluster time";
+
     /** A part twice as large as one that took this long is still far from a node's time for a body. */
     private static final Duration QUICK_PART = Duration.ofSeconds(1);
 
@@ -54,6 +57,7 @@ final class Delivery extends Retried<BatchResult> {
 
     private final Batch batch;
     private final Cargo cargo;
+    private final boolean waitsForClusterTime;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
 
@@ -81,9 +85,16 @@ final class Delivery extends Retried<BatchResult> {
     private Way way;
     private @Nullable Race race;
 
-    Delivery(Nodes nodes, Batch batch, Duration timeout, boolean hedging, Consumer<Try> onTry) {
+    Delivery(
+            Nodes nodes,
+            Batch batch,
+            Duration timeout,
+            boolean hedging,
+            boolean waitsForClusterTime,
+            Consumer<Try> onTry) {
         super(nodes, timeout);
         this.batch = batch;
+        this.waitsForClusterTime = waitsForClusterTime;
         this.onTry = onTry;
         Cargo clicks = hedging ? Cargo.HEDGED_CLICKS : Cargo.CLICKS;
         cargo = batch.path.equals(Batch.Kind.CLICKS.path) ? clicks : Cargo.VERDICTS;
@@ -133,7 +144,7 @@ final class Delivery extends Retried<BatchResult> {
         isPartSettled = unconfirmed.length - left == sent.length;
         growAfterQuickParts();
         unconfirmed = Arrays.copyOf(unconfirmed, left);
-        if (left == 0 || lastTry) {
+        if (left == 0 || lastTry || (!waitsForClusterTime && areAllEarly())) {
             finish();
         } else if (response != null && response.isOverloaded() && nodes.routes().areKnown()) {
             // No other way has more room, and a gateway's window must not fill with one shard's items.
@@ -142,6 +153,12 @@ final class Delivery extends Retried<BatchResult> {
             way = Way.NEXT_NODE;
         }
         return result.isDone();
+    }
+
+    private boolean areAllEarly() {
+        return Arrays.stream(unconfirmed)
+                .allMatch(
+                        position -> String.valueOf(outcomes[position].detail()).contains(EARLY));
     }
 
     /** Either copy may have come first. A rejection is certain only if both got it. */

@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -31,11 +32,17 @@ public final class ClickLedgerSinkTask extends SinkTask {
     /** A fresher void that finds no click has most likely overtaken it, and waits for it. */
     private static final Duration USUAL_LAG = Duration.ofMinutes(10);
 
+    /** Short, since all partitions that wait for the cluster time must have a turn within the minute for which it waits for the others. */
+    private static final Duration PAUSE_AFTER_REWIND = Duration.ofMillis(50);
+
+    private static final Duration BETWEEN_ERRORS = Duration.ofSeconds(1);
+
     private final Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>();
 
     /** The offsets of settled records that will be read again, since one before them is not confirmed. */
     private final Map<TopicPartition, NavigableSet<Long>> settledAhead = new HashMap<>();
 
+    private long nextErrorNs = System.nanoTime();
     private Batch.Kind kind;
     private FieldMapping mapping;
     private Rejections rejections;
@@ -92,6 +99,7 @@ public final class ClickLedgerSinkTask extends SinkTask {
         settledAhead.values().removeIf(Set::isEmpty);
         if (!rewound.isEmpty()) {
             context.offset(rewound);
+            LockSupport.parkNanos(PAUSE_AFTER_REWIND.toNanos());
         }
     }
 
@@ -143,7 +151,8 @@ public final class ClickLedgerSinkTask extends SinkTask {
                 var why = new RejectedException(String.valueOf(outcome.code()), String.valueOf(outcome.detail()));
                 rejected.add(new Rejection(records.get(i), why));
             } else if (!outcome.confirmed()) {
-                if (unconfirmed.isEmpty()) {
+                if (unconfirmed.isEmpty() && System.nanoTime() - nextErrorNs >= 0) {
+                    nextErrorNs = System.nanoTime() + BETWEEN_ERRORS.toNanos();
                     LOG.error(
                             "records are not confirmed, and will be sent again; {}: {}",
                             outcome.code(),

@@ -207,8 +207,9 @@ final class SinkSettings extends AbstractConfig {
     }
 
     ClientOptions client() {
-        ClientOptions options =
-                nodes().token(getPassword(TOKEN).value()).writeTimeout(Duration.ofMillis(getInt(TIMEOUT_MS)));
+        ClientOptions options = nodes().token(getPassword(TOKEN).value())
+                .writeTimeout(Duration.ofMillis(getInt(TIMEOUT_MS)))
+                .waitForClusterTime(false);
         return getString(CA_FILE).isEmpty() ? options : options.caFile(Path.of(getString(CA_FILE)));
     }
 

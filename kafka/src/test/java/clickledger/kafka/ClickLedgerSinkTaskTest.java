@@ -188,6 +188,18 @@ class ClickLedgerSinkTaskTest {
                 .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1), other, new OffsetAndMetadata(8)));
     }
 
+    /** The cluster time passes a backlog that is silent for a minute, so the timeouts of such turns must not add up. */
+    @Test
+    void aPartitionThatWaitsForTheClusterTimeGivesUpItsTurnAfterOneTry() {
+        task.start(settings);
+
+        task.put(records("good", "early"));
+
+        assertThat(received).hasSize(2);
+        assertThat(rewinds).containsExactly(Map.of(PARTITION, 1L));
+        assertThat(committable()).containsExactly(1L);
+    }
+
     @Test
     void aRevokedPartitionsRecordsNeedNotComeAgainAndLeaveNoOffset() {
         failToConfirmARecord();
@@ -364,6 +376,9 @@ class ClickLedgerSinkTaskTest {
                     results.add(Map.of("index", i, "status", "rejected", "code", "too_old", "detail", "why"));
                 } else if (lines.get(i).contains("down") && shardIsDown) {
                     results.add(Map.of("index", i, "status", "retry", "code", "unavailable"));
+                } else if (lines.get(i).contains("early")) {
+                    String why = "an event_time is over 5 min ahead of the cluster time";
+                    results.add(Map.of("index", i, "status", "retry", "code", "unavailable", "detail", why));
                 } else if (lines.get(i).contains("pending")) {
                     results.add(Map.of("index", i, "status", "pending"));
                 } else if (lines.get(i).contains("repeated")) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.client.ClickLedgerClient;
-import clickledger.testkit.KnownIssue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -26,7 +25,6 @@ class BalancerTest {
     private final CompletableFuture<Void> secondHasLeft = new CompletableFuture<>();
 
     @Test
-    @KnownIssue(failsWith = "the requests on the connection that was busy")
     void theClientAlsoLeavesTheConnectionsThatWereBusyWhenItGaveUpOnTheirNode() throws IOException {
         HttpServer balancer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         balancer.setExecutor(Executors.newVirtualThreadPerTaskExecutor());

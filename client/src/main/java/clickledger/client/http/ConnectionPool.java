@@ -168,6 +168,9 @@ final class ConnectionPool {
         /** It outlasts its request, and may serve later ones: among thousands of timers, each change costs a microsecond. */
         private @Nullable Future<?> timer;
 
+        /** Whether it was busy when the pool gave up on its connections, and has had no good answer since. */
+        private boolean isSuspect;
+
         private long timerNs;
         private long dueNs;
         private long ownHeardNs = System.nanoTime();
@@ -248,14 +251,17 @@ final class ConnectionPool {
         /** One may serve at another of the name's addresses, or behind a balancer that chooses only for new connections. */
         private boolean shouldTryAnotherNodeAfter(Response response) {
             if (!response.isUnavailable()) {
+                isSuspect = false;
                 return false;
             }
             boolean isLasting = ++unavailableAnswers >= MAX_UNAVAILABLE_ANSWERS * (connections.size() - idle.size());
             if (isLasting) {
                 unavailableAnswers = 0;
                 closeIdle();
+                // A cut-off node is slow to say so, so its connections are the busy ones.
+                connections.forEach(busy -> busy.isSuspect = true);
             }
-            return turnToAnotherAddress() || isLasting;
+            return turnToAnotherAddress() || isSuspect;
         }
 
         private boolean turnToAnotherAddress() {
