@@ -20,7 +20,7 @@ public final class ReplacedAdmins {
     public static final String FILE = "replaced-admins";
 
     private static final String NAME_PREFIX = Token.ADMIN + ".replaced-";
-    private static final int NAME_DIGITS = 16;
+    private static final int NAME_DIGITS = 8;
     private static final String AUTHOR = "file:" + FILE;
 
     /** No advertiser has this id, so the token can read none between its creation and its revocation. */

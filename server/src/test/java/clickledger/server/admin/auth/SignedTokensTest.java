@@ -270,11 +270,11 @@ class SignedTokensTest {
         Function<Call, CompletableFuture<String>> name =
                 call -> CompletableFuture.completedFuture(call.caller().name());
         List<Route> routes = List.of(
-                Route.get("/me", "Who calls").allow(Role.values()).json(String.class, name::apply),
+                Route.get("/me", "Who calls").allow(Role.values()).json(String.class, name),
                 Route.get("/advertisers/{advertiser}", "A read")
                         .allow(Role.ADVERTISER)
-                        .json(String.class, name::apply),
-                Route.post("/act", "A write").json(String.class, name::apply));
+                        .json(String.class, name),
+                Route.post("/act", "A write").json(String.class, name));
         return new HttpServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
