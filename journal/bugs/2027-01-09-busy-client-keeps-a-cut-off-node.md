@@ -1,4 +1,4 @@
-# Behind a TCP balancer, a busy Java client keeps its connections to a cut-off node (open)
+# Behind a TCP balancer, a busy Java client kept its connections to a cut-off node
 
 **Found by** the independent check of the fixes for clients and connectors, made by a model. It is what [the earlier fix](2027-01-09-client-stays-on-a-cut-off-node.md) left.
 
@@ -18,6 +18,6 @@ In the script, a quarter of the clicks that were submitted over 40 s after the c
 **Cause.** `ConnectionPool.Connection.shouldTryAnotherNodeAfter` closes the connection that brought the last 503, and the idle ones. But a cut-off node takes 4 s over each 503, so its connections are
 the busy ones, and those that are closed are mostly sound. As a bad one comes back it is the warmest, and takes the next request. So about one goes in 12 s, of dozens.
 
-**Suggested fix,** not tried. When the count is reached, have every present connection close as its answer comes. Or have a node that is not ready send `Connection: close` with a 503, which would also free shippers.
+**Fix.** When the count is reached, each busy connection closes too if its answer is a 503. A sound one stays.
 
-**Tests.** `BalancerTest`, and `known-issues/connectors/busy_client_keeps_cut_off_node.py` in the resources of the system tests.
+**Test.** `BalancerTest`. In the check's script, through haproxy, the slowest of 38,204 clicks then took 162 ms.

@@ -13,4 +13,5 @@ the batch either way, and a program that repeats only the listed items would los
 **Cost.** A program that uses the option and reads `results` no longer finds every rejection there.
 
 **Tests.** `GatewayTest.aShippersAnswerFitsInWhatFluentBitReadsAndStillTellsOfARejection` and `noNumberOfBadLinesHoldsUpAShippersGoodOne`. Both scripts with the real syslog-ng 3.38 pass, one with 200,000 bad lines.
+So did the manual's configuration over TLS, with random bytes among the lines.
 Fluent Bit was not run again, since neither Debian nor conda-forge had it; its script then checks only the answer's size. By its source it drops a batch on 401 and 403, which the manual now says.

@@ -1,4 +1,4 @@
-# After a long stop, the Kafka sink's quiet partitions make its busy ones too old (open)
+# After a long stop, the Kafka sink's quiet partitions made its busy ones too old
 
 **Found by** the independent check of the fixes for clients and connectors, made by a model. It is what [the fix of K111](2027-01-09-k111-sink-and-the-lagging-clock.md) left.
 
@@ -13,6 +13,9 @@ It takes a task with enough waiting partitions to fill two polls in a row. Four 
 `ClickLedgerSinkTask.put` tries each such poll for the whole `clickledger.timeout.ms`. The timeouts add up, here to three minutes a round, and meanwhile no busy partition is read.
 The cluster passes a backlog that is silent for a minute.
 
-**Suggested fix,** not tried. End a `put` after one try if its unconfirmed records are only ahead of the cluster time, and pause briefly instead. Until then, lower the timeout so that a round of all partitions takes under 50 s.
+**Fix.** The sink's client hands records back after one try if all that are unconfirmed are only ahead of the cluster time, and the task then pauses for 50 ms. The client knows that by the answer's detail,
+which nodes of 0.4.0 give too. A short timeout for every turn was not built: a batch that must be halved for a proxy would never get through in it.
 
-**Tests.** `PartitionTurnsTest`, and `known-issues/connectors/quiet_partitions_age_busy_ones.py` in the resources of the system tests.
+**Cost.** While the time lags, a task reads and sends its waiting records more often than twice a second. A task with hundreds of waiting partitions may still need over a minute for a round; that was not run.
+
+**Tests.** `ClickLedgerSinkTaskTest.aPartitionThatWaitsForTheClusterTimeGivesUpItsTurnAfterOneTry`, which counts tries where the check's test timed them, and `EarlyClickTest`. The check's script passes on a real broker.
