@@ -60,7 +60,7 @@ class RoughSendingTest {
         Command sent = Command.run(cluster.local().directory(), "void", file("urls.csv", "click_id\n" + rows));
 
         // A node that repeats a slow write may call a new void a duplicate.
-        assertThat(sent.out()).contains("1,000 rows", "500 bad, 0 unconfirmed");
+        assertThat(sent.out()).contains("1,000 rows", "500 bad, 0 unconfirmed").doesNotContain("is not known");
     }
 
     @Test
