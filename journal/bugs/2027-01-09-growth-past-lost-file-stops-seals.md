@@ -17,5 +17,7 @@ The child's node has no index, and can make one only from all the day's files. `
 **Fix, in part.** Before the fence, a child no longer does without a file of verdicts, so the growth waits and names the file, as in 0.4.0. It does so whatever the file's age.
 That is the case in which any verdict at all stopped the seal. `InheritedFilesTest.aLostFileOfVerdictsHoldsTheFenceUpUntilItIsBack` failed without it.
 
-**What is left,** by reading. After a growth past a lost file of attempts, a void that names a time near that file's day needs the day's index, which the child's node can't make.
-A recount that moves to another replica meets the same. Waiting for those files too would bring K127 back whole. To end both, a recount must be able to fetch another node's index. That case has no test.
+**What is left.** After a growth past a lost file of attempts, a void that names a time near that file's day needs the day's index, which the child's node can't make.
+A recount that moves to another replica meets the same. Waiting for those files too would bring K127 back whole. To end both, a recount must be able to fetch another node's index.
+
+**The test** of that is `known-issues/promises/growth_past_lost_attempts.py`. On the fix, it stopped the seal in both runs, with voids of clicks in the day's other file. The old node alone had sealed such a void, and the control passed. It has none in Java.

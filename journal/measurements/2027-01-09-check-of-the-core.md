@@ -12,6 +12,8 @@ Each repeated, and had a control that passed.
 - [A revoked admin token comes back if its successor is lost too](../bugs/2027-01-09-lost-successor-revives-admin.md).
 - [A growth that was stopped still adds a shard](../bugs/2027-01-09-stopped-growth-goes-on.md). It showed in the load's own output, since the checker has no rule for it.
 
+The scripts of the first and the last passed once on their fixes, at 64fae70c. With a lost file of attempts, the first still showed.
+
 ## Histories
 
 Each ran once, with pauses and cuts beside the faults that are named. Together they had 23 stops of a growth and 32 hand-overs.
