@@ -37,6 +37,34 @@ class PatienceTest {
         }
     }
 
+    /** With no quorum no node is ready, and perhaps only one can check the token. */
+    @Test
+    void aNodeThatRefusesACallIsNotPreferredToOneThatIsKnownNotToBeReady() throws IOException {
+        AtomicBoolean refusesAll = new AtomicBoolean();
+        try (StubNode unsure = new StubNode(_ -> refusesAll.get() ? LATE : new Answer(200, "{}"));
+                Socket down = refusing();
+                ClickLedgerClient client = to(unsure.url(), urlOf(down))
+                        .readTimeout(Duration.ofSeconds(20))
+                        .stallTimeout(Duration.ofMinutes(1))
+                        .open()) {
+            unsure.health = () -> refusesAll.get() ? LATE : new Answer(200, "{}");
+            client.get("/v1/nodes");
+            client.get("/v1/nodes");
+            InetSocketAddress address = (InetSocketAddress) down.getLocalSocketAddress();
+            refusesAll.set(true);
+            release(down);
+
+            try (StubNode able = new StubNode(address, _ -> new Answer(200, "{}"))) {
+                able.health = () -> LATE;
+                assertThat(client.get("/v1/nodes")).isEmpty();
+            }
+        }
+    }
+
+    private static void release(Socket port) throws IOException {
+        port.close();
+    }
+
     /** Neither node is ready, so nothing but its silence tells against the one that is asked first. */
     @Test
     @Tag("slow")

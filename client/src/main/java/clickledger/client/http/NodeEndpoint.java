@@ -81,6 +81,11 @@ final class NodeEndpoint {
         verdicts = new NodeWindow(Response::isRefusedWhole, scheduleInMs);
     }
 
+    /** Otherwise one that was never checked would get every try, while those that are known not to be ready get none. */
+    void awaitCheck() {
+        healthy = false;
+    }
+
     boolean healthy() {
         return healthy;
     }

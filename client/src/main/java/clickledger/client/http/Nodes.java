@@ -117,7 +117,15 @@ public final class Nodes implements AutoCloseable {
     public CompletableFuture<Response> send(ApiRequest request, Way way, Duration patience) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         begin(request, way, patience, answer);
-        overLink(request, answer, () -> carry(request, steering.choose(way), answer));
+        overLink(request, answer, () -> {
+            NodeEndpoint node = steering.choose(way);
+            Callbacks.whenDone(answer, (response, failure) -> {
+                if (way.kind() == Way.Kind.GIVEN_NODE && response != null && response.isUnavailable()) {
+                    node.awaitCheck();
+                }
+            });
+            carry(request, node, answer);
+        });
         return answer;
     }
 
