@@ -12,7 +12,8 @@ image:
   tag: ""
   pullSecrets: []
 
-# Each node claims each of these, and has it at /var/lib/clickledger/NAME. Add one for a cold.dir. Each may name a storageClass.
+# Each node claims each of these, and has it at /var/lib/clickledger/NAME. Add one for a cold.dir before the first install: Kubernetes
+# lets no upgrade add one. Each may name a storageClass.
 volumes:
   data:
     size: 500Gi

@@ -9,4 +9,4 @@ K141. **Found by** the independent check of the upgrade, tokens and runbooks, ma
 **Fix.** While the admin folder has no key, `add-ca` and `renew` pass over nodes that are down, and say so. They still write those nodes' files. After `renew` there is a key, so the machine can be replaced.
 With a key, and in `drop-ca`, every node must answer as before.
 
-**Test.** `LostAdminFolderTest.aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey`, which failed before.
+**Test.** `LostAdminFolderTest.aNewAuthorityIsAddedThoughAMachineIsLostWithTheKey`, which failed before. The check's script passes on real nodes.

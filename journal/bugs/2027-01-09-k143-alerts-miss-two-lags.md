@@ -12,4 +12,4 @@ A lag in segments was the other choice, but a replica learns of newer checkpoint
 
 **Cost.** A very large merged file on a slow link now makes a storing replica compute for a while.
 
-**Tests.** `OnCallTest.anotherClustersFreshSnapshotDoesNotSilenceBackupBehind` and `StoringReplicaTest.oneThatCopiesMoreSlowlyThanTheFilesGrowMakesItsOwn`. Both failed before.
+**Tests.** `OnCallTest.anotherClustersFreshSnapshotDoesNotSilenceBackupBehind` and `StoringReplicaTest.oneThatCopiesMoreSlowlyThanTheFilesGrowMakesItsOwn`. Both failed before. Both scripts pass, the second on real nodes.

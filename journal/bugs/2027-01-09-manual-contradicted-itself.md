@@ -12,7 +12,7 @@
 | D6 | A true outage ends with no operator | The page links to the known issue of old clicks, which is open |
 | D7 | A set-aside click can be billed only for 24 h | The fix of `set-aside resend`, which backfills older ones |
 | D8 | One ledger shard a node | At least 12, as `init` does |
-| D9 | Overload costs a third of the rate | A quarter, as the known issues had it. It was not measured again |
+| D9 | Overload costs a third of the rate | A quarter: the benchmarks have 68 to 77% of the top rate |
 | D10 | An added node takes no replicas off the others | A fourth does |
 | D11 | A drain may need a spare node | It never does |
 | D12 | Recounts read 62 days back | Most do, and some 190 |

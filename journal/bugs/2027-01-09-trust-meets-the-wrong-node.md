@@ -16,7 +16,7 @@ It is not repeated after a 503, on purpose, though the run that it names would n
 
 That alone passed its test, and still failed on real nodes. The client did not take the nodes in turn, as both the check and the fix had assumed. It prefers nodes that it has not found unready,
 and it checks a node only after silence. So a node that had always refused at once got every try, of any command. Now a call's 503 makes its node wait for a check too.
-`PatienceTest.aNodeThatRefusesACallIsNotPreferredToOneThatIsKnownNotToBeReady` failed without that.
+`PatienceTest.aNodeThatRefusesACallIsNotPreferredToOneThatIsKnownNotToBeReady` failed without that. On real nodes the check's script then passed three times of three, each word at the first try.
 
 **A second fault** was in the runbook. If `admin` is revoked, as the manual allows, deleting `seen-tokens` lets no token in: `admin` got 401, and an operator's token 503.
 A new admin token did get in, and the runbook now says so.

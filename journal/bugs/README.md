@@ -35,12 +35,14 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A backup takes a bucket's 403 for damage](2027-01-09-backup-takes-403-for-damage.md)
 - [One wrong answer of a bucket deleted a sound snapshot](2027-01-09-k112-one-wrong-answer-deletes-a-snapshot.md)
 - [A paused backup took a pruned number, and displaced a day's snapshot](2027-01-09-k113-paused-backup-takes-a-pruned-number.md)
-- [One fault of a bucket ended a restore or a backup (partly open)](2027-01-09-k116-restore-gives-up-at-one-fault.md)
-- [A second restore trips over what the first has left (open)](2027-01-09-k117-second-restore-trips-over-the-first.md)
+- [One fault of a bucket ended a restore or a backup](2027-01-09-k116-restore-gives-up-at-one-fault.md)
+- [A second restore tripped over what the first had left](2027-01-09-k117-second-restore-trips-over-the-first.md)
 - [A backup stops a quiet shard's only warm replica (open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
-- [`found` accepts a restore that never ended (open)](2027-01-09-unfinished-restore-is-founded.md)
-- [Expired keys still end a restore, if it asks for a size first](2027-01-09-expired-keys-end-restore.md)
-- [A file that the store knows to be damaged is never copied again](2027-01-09-rotten-object-stops-backups.md)
+- [`found` accepted a restore that never ended](2027-01-09-unfinished-restore-is-founded.md)
+- [Expired keys still ended a restore, if it asked for a size first](2027-01-09-expired-keys-end-restore.md)
+- [A file that the store knows to be damaged was never copied again](2027-01-09-rotten-object-stops-backups.md)
+- [Keys that are renewed in two writes end a restore (open)](2027-01-09-half-renewed-keys-end-restore.md)
+- [One wrong listing of a bucket deleted a sound snapshot](2027-01-09-wrong-listing-deletes-snapshot.md)
 
 ## Changing the nodes
 
@@ -72,6 +74,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [K129: undoing `nodes add --shards` grew the old nodes past the limit](2027-01-09-k129-undone-addition-still-grows.md)
 - [The chart's disruption budget let two of three nodes be evicted](2027-01-09-k140-budget-allows-two-evictions.md)
 - [After a growth, the manual's SQL repeats each older verdict (open)](2027-01-09-k144-sql-repeats-inherited-verdicts.md)
+- [A growth past a lost file stopped all sealing (open for files of attempts)](2027-01-09-growth-past-lost-file-stops-seals.md)
+- [A growth that was stopped still added a shard](2027-01-09-stopped-growth-goes-on.md)
 
 ## Cluster time
 
@@ -169,22 +173,23 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`causes.csv` spelled two click ids alike](2027-01-08-two-ids-one-spelling-in-csv.md)
 - [Sound rows were refused if a file was padded unevenly](2027-01-08-uneven-padding-refused.md)
 - [Commands gave up on a cluster that was only slow](2027-01-09-commands-gave-up-on-a-slow-cluster.md)
-- [A command waits on a paused node though another is up (open)](2027-01-09-a31-command-waits-on-a-paused-node.md)
-- [Kafka Connect can skip a record that fails in a converter (open)](2027-01-09-a5-converter-failure-skips-a-record.md)
-- [A Kafka worker's own consumer settings can lose records (open)](2027-01-09-a6-workers-consumer-settings-lose-records.md)
+- [A command waited on a paused node though another was up](2027-01-09-a31-command-waits-on-a-paused-node.md)
+- [Kafka Connect could skip a record that failed in a converter](2027-01-09-a5-converter-failure-skips-a-record.md)
+- [A Kafka worker's own consumer settings could lose records](2027-01-09-a6-workers-consumer-settings-lose-records.md)
 - [Behind a TCP balancer, the Java client stayed on a node that was cut off](2027-01-09-client-stays-on-a-cut-off-node.md)
 - [`credits send` entered a charge as a credit (K104)](2027-01-09-k104-charge-entered-as-credit.md)
 - [`void` voided the rows that a sheet left unmarked (K105)](2027-01-09-k105-unmarked-rows-voided.md)
 - [The Kafka sink stored a binary id in base64, and billed a null cost (K106)](2027-01-09-k106-sink-misreads-bytes-and-defaults.md)
-- [Fluent Bit and syslog-ng can repeat one batch for ever (open)](2027-01-09-k130-shippers-repeat-for-ever.md)
-- [The Kafka sink commits voids that came too late to work (open)](2027-01-09-k131-sink-commits-lagging-voids.md)
-- [Dead letters expire before the time to backfill them is over (open)](2027-01-09-k132-dead-letters-expire.md)
-- [Overlong ids keep a file's good voids from being sent (open)](2027-01-09-k133-long-ids-spoil-other-voids.md)
-- [Pages of credits and abandoned journals take other reads' room (open)](2027-01-09-k136-credit-pages-and-abandoned-journals.md)
+- [Fluent Bit and syslog-ng could repeat one batch for ever](2027-01-09-k130-shippers-repeat-for-ever.md)
+- [The Kafka sink committed voids that came too late to work](2027-01-09-k131-sink-commits-lagging-voids.md)
+- [Dead letters expired before the time to backfill them was over](2027-01-09-k132-dead-letters-expire.md)
+- [Overlong ids kept a file's good voids from being sent](2027-01-09-k133-long-ids-spoil-other-voids.md)
+- [Pages of credits and abandoned journals took other reads' room](2027-01-09-k136-credit-pages-and-abandoned-journals.md)
 - [Small wrong answers of the commands (open)](2027-01-09-k145-small-wrong-answers.md)
-- [After a lost answer, `credits send` says that it credited nothing (open)](2027-01-09-lost-answer-credits-nothing.md)
-- [One row that is too long for a proxy stops `import` (open)](2027-01-09-one-long-row-stops-import.md)
+- [After a lost answer, `credits send` said that it had credited nothing](2027-01-09-lost-answer-credits-nothing.md)
+- [One row that was too long for a proxy stopped `import`](2027-01-09-one-long-row-stops-import.md)
 - [On a slow path, the Kafka sink started a batch over for ever](2027-01-09-sink-starts-over-for-ever.md)
+- [Behind a TCP balancer, a busy Java client kept its connections to a cut-off node](2027-01-09-busy-client-keeps-a-cut-off-node.md)
 
 ## Lost history and founding
 
@@ -220,7 +225,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A late `nodes trust` vouched for another disk (K92)](2027-01-09-k92-late-word-vouched-for-another-disk.md)
 - [A resend called a confirmed click known, and deleted its only copy](2027-01-09-k122-resend-called-a-click-known.md)
 - [A rule that was done lost its voids, and still claimed them](2027-01-09-k123-done-rule-lost-its-voids.md)
-- [After lost history, cursors of the feed and of spend pass over new entries (open)](2027-01-09-k124-cursors-skip-after-lost-history.md)
+- [After lost history, cursors of the feed and of spend passed over new entries](2027-01-09-k124-cursors-skip-after-lost-history.md)
+- [`nodes trust` gave its word to a node that refused the token](2027-01-09-trust-meets-the-wrong-node.md)
 
 ## Replicas, disks and the network
 
@@ -310,11 +316,17 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A copy of a wrong file can outvote the sound replica (open)](2027-01-09-a21-copied-file-outvotes-a-sound-one.md)
 - [A node starts on a heap that is too small for its replicas (open)](2027-01-09-a27-too-small-a-heap-starts.md)
 - [A node that has just started can take over 5 s to answer a write (open)](2027-01-09-a32-slow-answers-after-a-start.md)
-- [A second cluster silences `BackupBehind`, and a storing replica lags unseen (open)](2027-01-09-k143-alerts-miss-two-lags.md)
+- [A second cluster silenced `BackupBehind`, and a storing replica lagged unseen](2027-01-09-k143-alerts-miss-two-lags.md)
 - [Setting `state.dir` a second time loses the roster and the founding](2027-01-09-state-dir-again-loses-state.md)
 - [`status` doesn't name the lost files that keep a shard from starting (open)](2027-01-09-status-hides-files-that-stop-a-shard.md)
-- [A torn last sector of the log ends a shard (open)](2027-01-09-torn-sector-ends-shard.md)
+- [A torn last sector of the log ended a shard](2027-01-09-torn-sector-ends-shard.md)
 - [A killed local node counted as ended too soon, and was not started again](2027-01-09-killed-node-counted-as-ended.md)
+- [The image, the chart and `credentials=role` have never run for real (open)](2027-01-09-a42-chart-and-roles-never-ran.md)
+- [A revoked admin token comes back if its successor is lost too (open)](2027-01-09-lost-successor-revives-admin.md)
+- [The manual contradicted itself in fifteen places](2027-01-09-manual-contradicted-itself.md)
+- [One planted bug was caught only by lucky seeds](2027-01-09-planted-bug-rested-on-lucky-seeds.md)
+- [After a long stop, the Kafka sink's quiet partitions made its busy ones too old](2027-01-09-quiet-partitions-age-busy-ones.md)
+- [A portal key on an unknown curve kept a node from starting](2027-01-09-unknown-curve-stops-node.md)
 
 ## Seals and audits
 
@@ -340,9 +352,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
 - [A credit that the leader enters twice stops all sealing (open)](2027-01-09-a22-credit-entered-twice-stops-sealing.md)
 - [One lost manifest stops sealing (open)](2027-01-09-a23-lost-manifest-stops-sealing.md)
-- [A period's conflicts can get 503 for minutes, or for ever (open)](2027-01-09-a30-conflicts-are-recounted-for-ever.md)
-- [A day with many long credits can't be exported (open)](2027-01-09-k134-long-credits-cannot-be-exported.md)
-- [`sources.csv` can fill the data disk, or get 500 (open)](2027-01-09-k135-sources-csv-has-no-budget.md)
+- [A period's conflicts could get 503 for minutes, or for ever](2027-01-09-a30-conflicts-are-recounted-for-ever.md)
+- [A day with many long credits could not be exported](2027-01-09-k134-long-credits-cannot-be-exported.md)
+- [`sources.csv` could fill the data disk, or get 500](2027-01-09-k135-sources-csv-has-no-budget.md)
 - [A billed backlog that was sent again stopped all sealing](2027-01-09-k98-resent-backlog-stops-sealing.md)
 - [Many voids on a backfilled id with millions of attempts held up the seal](2027-01-09-voids-of-a-backfilled-id-stop-the-seal.md)
 
@@ -376,6 +388,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The console did not say that an old click was still void](2027-01-08-console-unlisted-void.md)
 - [The console showed other amounts than those that count, and misleading words](2027-01-09-console-shows-other-amounts.md)
 - [The console entered a credit twice (K107)](2027-01-09-k107-console-credits-twice.md)
+- [After a credit's answer was lost, the console showed stale words](2027-01-09-console-misleads-after-a-lost-answer.md)
 
 ## Tokens and certificates
 
@@ -398,10 +411,10 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set](2027-01-07-which-token.md)
 - [A node that is cut off honours a revoked token for an hour (open)](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md)
-- [A removed portal key or replaced admin token can go on working (open)](2027-01-09-a36-removed-keys-work-until-a-restart.md)
-- [No alert warns that a token is about to expire (open)](2027-01-09-a38-no-warning-before-a-token-expires.md)
-- [False tokens block sign-ins through the portal (open)](2027-01-09-k137-false-tokens-block-sign-ins.md)
-- [With `ca.key` lost, a dead machine of three can't be replaced (open)](2027-01-09-k141-lost-authority-and-machine.md)
+- [A removed portal key or replaced admin token could go on working](2027-01-09-a36-removed-keys-work-until-a-restart.md)
+- [No alert warned that a token was about to expire](2027-01-09-a38-no-warning-before-a-token-expires.md)
+- [False tokens blocked sign-ins through the portal](2027-01-09-k137-false-tokens-block-sign-ins.md)
+- [With `ca.key` lost, a dead machine of three could not be replaced](2027-01-09-k141-lost-authority-and-machine.md)
 - [An unused key in the portal's set kept a node from starting](2027-01-09-k142-portal-key-stops-node.md)
 - [Old notes brought revoked tokens back (K93)](2027-01-09-k93-notes-revived-revoked-tokens.md)
 - [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
@@ -422,7 +435,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [All fixes of 0.3.0](fixed-in-0.3.0.md)
 - [A node of format 1 that missed the upgrade is not told of its removal (open)](2027-01-09-a41-old-node-never-hears-of-its-removal.md)
 - [0.3.0 and later releases differ past an id's 200th verdict (open)](2027-01-09-k138-releases-differ-past-200-verdicts.md)
-- [`upgrade finish` answers early, and 0.3.0's `verify` refuses a new export of its own seal (open)](2027-01-09-k139-finish-and-old-verify.md)
+- [`upgrade finish` answered early, and 0.3.0's `verify` refused a new export of its own seal](2027-01-09-k139-finish-and-old-verify.md)
 - [The way back to 0.3.0 hides the rows of a lost history](2027-01-09-way-back-hides-rescued-rows.md)
 
 ## Voids and rules
@@ -472,18 +485,19 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`void --retract --verdict-id rule-N` withdrew that rule's own voids](2027-01-08-stem-withdraws-a-rules-voids.md)
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)
-- [A rule doesn't void again what its review has retracted (open)](2027-01-09-a14-review-ignores-a-later-backfill.md)
+- [A rule didn't void again what its review had retracted](2027-01-09-a14-review-ignores-a-later-backfill.md)
 - [After a rebuild of its verdicts, a shard falsely answers `void_came_later` (open)](2027-01-09-a15-false-void-came-later.md)
-- [Two rules on a hung cold disk delay all others (open)](2027-01-09-a25-hung-rules-delay-the-others.md)
+- [Two rules on a hung cold disk delayed all others](2027-01-09-a25-hung-rules-delay-the-others.md)
 - [A void whose search takes over an hour is never answered (open)](2027-01-09-a26-hour-long-search-is-never-answered.md)
 - [A rule with a limit can trail by minutes, or fail (open)](2027-01-09-a40-rules-with-a-limit-trail.md)
-- [`void --retract` withdraws a void that another token has sent too (open)](2027-01-09-k146-retraction-withdraws-a-shared-void.md)
+- [`void --retract` withdrew a void that another token had sent too](2027-01-09-k146-retraction-withdraws-a-shared-void.md)
 - [K94: One backfilled row ended most nodes, and again after each restart](2027-01-09-k94-one-backfilled-row-ends-nodes.md)
 - [K95: After any backfill, ordinary repeats of one id stopped their shard](2027-01-09-k95-repeats-stop-a-shard.md)
 - [K96: Sending a backlog again stopped all click shards if voids waited on its ids](2027-01-09-k96-resent-backlog-stops-shards.md)
 - [K97: A backlog that repeated one id ended two of three nodes](2027-01-09-k97-backlog-with-a-stuck-id.md)
 - [K99: a large backfill billed an id's later copy](2027-01-09-k99-backfill-billed-a-later-copy.md)
-- [The search for a stuck id refuses other tokens' clicks (open)](2027-01-09-stuck-id-search-refuses-others.md)
-- [Backfilled clicks can escape all rules (open)](2027-01-09-k100-backfill-escapes-rules.md)
-- [After a backfill, a preview names another click than the void does (open)](2027-01-09-k101-preview-after-a-backfill.md)
-- [A gap's replay loses a void that has no event time (open)](2027-01-09-step-loses-replayed-void.md)
+- [Fix.** If the search does not end in time, or fails, `Leader.storeOtherIds` stores the message's other rows, and those with the sought ids are answered `retry`. All copies of an id stay back together, so the first still wins.](2027-01-09-stuck-id-search-refuses-others.md)
+- [K100: backfilled clicks escaped all rules](2027-01-09-k100-backfill-escapes-rules.md)
+- [K101: after a backfill, a preview named other clicks than its voids](2027-01-09-k101-preview-after-a-backfill.md)
+- [A gap's replay lost a void that had no event time](2027-01-09-step-loses-replayed-void.md)
+- [A retracted rule keeps its voids after lost history (open)](2027-01-09-retracted-rule-keeps-its-voids.md)

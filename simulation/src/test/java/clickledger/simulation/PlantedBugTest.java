@@ -10,12 +10,20 @@ import static clickledger.simulation.world.Invariant.REVISIONS_ARE_ONLY_APPENDED
 import static clickledger.simulation.world.Invariant.SEAL_IS_EXACT_AND_FINAL;
 import static clickledger.simulation.world.Invariant.WATERMARK_IS_TRUE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.replica.Replica;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Network;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.Violation;
+import clickledger.simulation.world.World;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Gatherers;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -24,11 +32,10 @@ import org.junit.jupiter.api.Test;
 @Order(1)
 class PlantedBugTest {
     private static final int SEEDS = 1000;
-    private static final int SEEDS_AT_ONCE = 8;
 
     @Test
     void everyPlantedBugIsCaught() {
-        List<PlantedBug> bugs = List.of(PlantedBug.values());
+        List<PlantedBug> bugs = List.copyOf(EnumSet.complementOf(EnumSet.of(PlantedBug.READS_SKIP_THE_BARRIER)));
 
         List<OptionalLong> seeds = Runs.all(bugs, PlantedBug::name, PlantedBugTest::firstSeedThatCatches);
 
@@ -39,21 +46,46 @@ class PlantedBugTest {
         assertThat(seeds).allMatch(OptionalLong::isPresent);
     }
 
-    /** Most bugs fall to the first seeds. A rare one takes hundreds, so then a few are tried ahead. They are judged in order. */
-    private static OptionalLong firstSeedThatCatches(PlantedBug bug) {
-        OptionalLong early = firstSeedThatCatches(bug, LongStream.range(0, SEEDS_AT_ONCE), 1);
-        return early.isPresent()
-                ? early
-                : firstSeedThatCatches(bug, LongStream.range(SEEDS_AT_ONCE, SEEDS), SEEDS_AT_ONCE);
+    /** Only one random schedule in hundreds reads from a deposed leader at the right moment, so this one is forced. */
+    @Test
+    void aReadThatSkipsTheBarrierIsCaught() {
+        readFromADeposedLeader(UnaryOperator.identity());
+
+        assertThatThrownBy(() -> readFromADeposedLeader(PlantedBug.READS_SKIP_THE_BARRIER::in))
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.invariant()).isEqualTo(WATERMARK_IS_TRUE));
     }
 
-    private static OptionalLong firstSeedThatCatches(PlantedBug bug, LongStream seeds, int atOnce) {
-        return seeds.boxed()
-                .gather(Gatherers.mapConcurrent(
-                        atOnce, seed -> catches(seed, bug) ? OptionalLong.of(seed) : OptionalLong.empty()))
-                .filter(OptionalLong::isPresent)
-                .findFirst()
-                .orElse(OptionalLong.empty());
+    private static void readFromADeposedLeader(UnaryOperator<Replica.Factory> bug) {
+        Schedule schedule = new Schedule(0, Setup.small(16, false, 200), bug);
+        World world = schedule.world();
+        Scheduler scheduler = world.scheduler();
+        schedule.sendThenSkip(8, 1000);
+        scheduler.runFor(10_000);
+        Node deposed = world.group(world.spec().initialMap().ledgerShardOf(1))
+                .leaders()
+                .getFirst()
+                .node();
+
+        deposed.pause();
+        world.network().isolate(deposed);
+        world.network().cut(Network.OUTSIDE, deposed.id());
+        for (int second = 0; second < 30; second++) {
+            schedule.sendThenSkip(1, 1000);
+            schedule.readers().readCounts(1, 1);
+            scheduler.runFor(1000);
+        }
+        world.network().heal();
+        world.network().isolate(deposed);
+        deposed.resume();
+        // Each asks one of the two that believe that they lead.
+        IntStream.range(0, 50).forEach(_ -> schedule.readers().readCounts(1, 1));
+        scheduler.runFor(5000);
+    }
+
+    private static OptionalLong firstSeedThatCatches(PlantedBug bug) {
+        return LongStream.range(0, SEEDS).filter(seed -> catches(seed, bug)).findFirst();
     }
 
     private static boolean catches(long seed, PlantedBug bug) {

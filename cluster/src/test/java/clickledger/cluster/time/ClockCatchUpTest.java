@@ -114,18 +114,19 @@ class ClockCatchUpTest {
         assertThat(farthestAheadMs).isLessThan(5 * SECOND);
     }
 
-    @Test
-    void onALocalClusterTheFirstClickIsEnoughAfterAStopOrASleep() {
+    /** Two leaps within one minute are taken at once only if together they are less than a step. */
+    @ParameterizedTest
+    @CsvSource({"8, 0", "9, 2"})
+    void onALocalClusterTheFirstClickIsEnoughAfterAStopOrASleep(int leapHours, int minutesBetween) {
         clocks = Clocks.running(3, true);
-        clocks.outage(9 * HOUR);
+        clocks.outage(leapHours * HOUR);
         clocks.run(SECOND);
         assertThat(clocks.box(1).offer(clocks.trueMs - 20 * HOUR, clocks.trueMs, clocks.trueMs + HOUR))
                 .containsExactly(Answer.ACCEPTED, Answer.ACCEPTED, Answer.REJECTED);
 
-        // Both leaps within one minute would be more than a step.
-        clocks.run(2 * MINUTE);
-        clocks.boxes.forEach(box -> box.monotonicErrorMs -= 9 * HOUR);
-        clocks.trueMs += 9 * HOUR;
+        clocks.run(minutesBetween * MINUTE);
+        clocks.boxes.forEach(box -> box.monotonicErrorMs -= leapHours * HOUR);
+        clocks.trueMs += leapHours * HOUR;
         clocks.run(SECOND);
         assertThat(clocks.box(2).offer(clocks.trueMs + MINUTE)).containsExactly(Answer.ACCEPTED);
         clocks.run(SECOND);

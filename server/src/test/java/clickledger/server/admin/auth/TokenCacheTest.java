@@ -422,6 +422,19 @@ class TokenCacheTest {
     }
 
     @Test
+    void aNodeThatLostOnlyOneOfItsNotesStillKnowsTheAdminTokenAsRevoked() throws IOException {
+        leaderHas(revokedAdmin(FakeCluster.ADMIN));
+        cache.refresh().join();
+        Files.delete(configDir.resolve("seen-tokens"));
+        reboot();
+
+        restartInAMinority();
+
+        assertThat(cache.identify(FakeCluster.ADMIN)).isNull();
+        assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN)).isNull();
+    }
+
+    @Test
     void aRestartBesideAStaleReplicaBringsNoRevokedTokenBack() throws IOException {
         leaderHas(token(null), token(ACT), revokedAdmin(FakeCluster.ADMIN));
         cache.refresh().join();
