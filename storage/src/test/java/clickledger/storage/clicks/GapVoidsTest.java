@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.testkit.KnownIssue;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,18 @@ class GapVoidsTest {
         moveTo(76);
 
         assertThat(shard.store(voidOf("v", "replayed", null))).containsExactly(AMBIGUOUS);
+    }
+
+    /** It may first have come at hour 51, and taken the click of hour 30. */
+    @Test
+    @KnownIssue(failsWith = "a void that may mean either click")
+    void soIsOneWhoseIdHasHadAnotherClickSince() {
+        clickAt(56, "old");
+        moveTo(62);
+
+        assertThat(shard.store(voidOf("v", "old", null)))
+                .as("a void that may mean either click")
+                .containsExactly(AMBIGUOUS);
     }
 
     @Test
