@@ -2,6 +2,7 @@ package clickledger.storage.runs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
@@ -34,6 +35,7 @@ import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.testkit.KnownIssue;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -150,6 +152,27 @@ class LedgerReplicaTest {
         send(NOON_MS + 2, CLICK.as(DeltaRows.VOID, DAY));
 
         assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 2);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a read that needs no old entry")
+    void aQuietShardGivesALaterDaysSpendAndTheFeedsEndWithoutItsFiles() {
+        send(NOON_MS + 1, CLICK);
+        String end = shard.call(new EntryReads.ReadFeed(Page.first(10))).nextCursor();
+        shard.call(new SaveCheckpoint());
+        shard.loop().run(0);
+        shard.restart();
+        assertThat(shard.files().list()).isNotEmpty().allSatisfy(shard.files()::delete);
+
+        List<Request<?>> reads = List.of(
+                new SpendReads.ReadSpend(DAY + 100, SpendReads.Place.START, 10),
+                new EntryReads.ReadFeed(new Page(10, end)));
+
+        for (Request<?> read : reads) {
+            assertThat(catchThrowable(() -> shard.call(read)))
+                    .as("the failure of a read that needs no old entry")
+                    .isNull();
+        }
     }
 
     /** They may be in a bucket that is down. */
