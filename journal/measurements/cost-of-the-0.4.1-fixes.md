@@ -41,10 +41,28 @@ The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.
 The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
 The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, and under 1.5 s in every other run on this page.
 
+## Filling each sync's block: 403fa124 against its parent, cbcb52f6
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms | disk, bytes a click |
+|---|---|---|---|---|---|---|---|
+| parent | 25811 | 14.01 | 5.92 | 13.24 | 18.64 | 8.93 | 203.7 |
+| fix | 21024 | 14.13 | 6.02 | 14.67 | 42.85 | 9.78 | 214.2 |
+| parent | 7693 | 12.76 | 5.62 | 12.26 | 27.86 | 8.45 | 203.3 |
+| fix | 3104 | 13.83 | 5.81 | 12.62 | 16.82 | 10.62 | 214.0 |
+| parent | 1874 | 13.24 | 5.81 | 11.80 | 15.51 | 7.62 | 204.2 |
+| fix | 24489 | 14.59 | 6.00 | 12.38 | 18.51 | 8.99 | 214.1 |
+
+The fix takes 5% more disk, 10 bytes a click over the three nodes, where each commit's runs differ by under one byte.
+That is the room in use after 30 s, logs included. The benchmark doesn't print the bytes written.
+
+The fix's median CPU, 14.13 µs against 13.24, is 7% higher and just above the parent's range. The ranges overlap, and the CPU time of whole runs,
+as the host measured it, was level: medians of 200 s against 202 s. The median p50 is 0.08 ms above the parent's range, and the median p99 within it.
+The p99 of reads was higher in every run of the fix than in any of the parent, with medians of 9.78 ms against 8.45. The runs of one commit differ by more than that in the tables above.
+
 ## Not timed
 
-A comparison takes about eight minutes, and there was time for two. That left out:
+A comparison takes about eight minutes, and time ran out before these:
 
-- Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are only in the second table, with the rest.
-- Every commit after ed185dae.
+- Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are timed only together with the rest.
+- Every commit after ed185dae that has no table here.
 - The highest rate, and the cases that the fixes are for: this traffic has no backfill, gap in time, growth or fault.
