@@ -1,4 +1,4 @@
-# Each backup asks the bucket for every file of 62 days, one at a time (open)
+# Each backup asked the bucket for every file of 62 days, one at a time
 
 **Found by** the independent check of clients' histories, made by a model, from reading the backup's code. It takes plain use.
 
@@ -23,9 +23,11 @@ its interval, `BackupBehind` fires for good, and a lost region loses many times 
 archive files are listed directly. `ShardBackup.copy` calls `BackedUpFiles.has` for each in turn, which is one `S3BlobStore.sizeBytes`. It does the same for every
 archive file of the 16 days whose turn it is, which is over 20,000 more at the average load.
 
-**A suggested fix.** Let `buildOn` trust every listed file of the last sound snapshot, but for those noted as lost. Look for deleted files after the
-snapshot, in `BackupScrub`, with a bound on the requests of one backup. Ask for the remaining sizes side by side.
+**The fix.** A backup takes the last snapshot's word for every file that it lists, but for those noted as lost (`LastSnapshot`). It asks for a sample that moves on with the snapshot's number: eight files for each new one,
+and at least 32, both of those that a restore rebuilds and of the others. Of each of 16 days it asks for as many as are new, and at least eight. One file that is gone makes it ask for all of that kind, or of that day.
 
-**The test** is `known-issues/promises/backup_asks_for_every_old_file.py`. It showed the bug in both runs, and its control passed its one run.
+With 400 segments the check's script now counts 138 requests where it counted 890, and 32 for locators where it counted 401.
 
-**Expected to fail:** `AgedBackupTest.aNightCostsLittleMoreForOldFilesOutsideTheDaysParts`.
+**The cost.** One file that is deleted from the folder by hand used to come back with the next backup. It now does when the sample or the reading reaches it, or with `--recheck`.
+
+**Tests.** `AgedBackupTest.aNightCostsLittleMoreForOldFilesOutsideTheDaysParts`, which was marked as expected to fail, and `oneOfThemThatIsGoneMakesItLookForAllOfItsKind`.

@@ -1,4 +1,4 @@
-# Keys that are renewed in two writes end a restore (open)
+# Keys that are renewed in two writes ended a restore
 
 **Found by** the independent check of the upgrade and the runbooks. It is the rest of K116. Nothing is lost.
 
@@ -11,6 +11,6 @@ An empty file was waited out. A node's backups and offloading recovered by thems
 
 **Cause.** The SDK's failure for a missing property is no `SdkException`, so `S3BlobStore.call` doesn't catch it. `isRefusal` takes a 403 as final, even if the file has just changed.
 
-**Suggested fix,** not tried. Keep the last whole keys while the file has none, and try a 403 again for some seconds if the bucket has answered before.
+**Fix.** `RenewableKeys` turns incomplete keys into a failure that a restore waits out, as it does an empty file. A 403 is waited out too for 30 s after the keys have changed. The check's script passes against MinIO.
 
-**Test.** `known-issues/operator/half_renewed_keys_end_restore.py`, in the resources of the system tests.
+**Test.** `S3FaultsTest.keysThatAreRenewedInTwoWritesAreWaitedFor`.

@@ -1,12 +1,17 @@
-# A backup stops a quiet shard's only warm replica (open)
+# A backup stopped a quiet shard's only warm replica
 
 K119. **Found by** the independent check of earlier checks' leads, made by a model, on 0.4.0.
 
-**How it shows.** A computing follower was killed, and a backup began while the storing replica warmed, which was made to take 55 s. The leader replayed its log, and the shard confirmed no click for 20 s.
+**How it showed.** A computing follower was killed, and a backup began while the storing replica warmed, which was made to take 55 s. The leader replayed its log, and the shard confirmed no click for 20 s.
 A shard with steady clicks was not affected.
 
-**Cause.** `HeldCheckpoints.isOverdue` lets a wanted checkpoint wait 20 s for a second replica's digest. The leader then confirms it by a replay, even if another replica is about to be warm.
+**Cause.** `HeldCheckpoints.isOverdue` let a wanted checkpoint wait 20 s for a second replica's digest. The leader then confirmed it by a replay, even if another replica was about to be warm.
 
-**Suggested fix.** Let the backup wait for as long as another replica is warming. It has not been tried.
+**Fix.** The 20 s count from when another replica was last seen to warm, for at most ten minutes. A low disk still waits only 20 s. The check's script passes on real nodes.
 
-**Test.** `StoringReplicaTest.aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms`.
+**Cost.** The backup waits for the warming. After 2 minutes it fails, and a continuous one tries again.
+
+**Left.** With one node of three down and another's process starting for over 20 s, a backup can still make the leader replay. That was read, and not run. A starting replica may itself be the one that wants
+the checkpoint, and its request is the same as a backup's, so waiting for it could hold both up.
+
+**Test.** `StoringReplicaTest.aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms`, which was marked as expected to fail. It now also demands the checkpoint once the other is warm.

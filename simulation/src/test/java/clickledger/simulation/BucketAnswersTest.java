@@ -11,6 +11,7 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +38,15 @@ class BucketAnswersTest {
             BlobStore.class.getClassLoader(),
             new Class<?>[] {BlobStore.class},
             (_, method, arguments) -> fault.answer(
-                    method.getName(), arguments == null ? "" : arguments[0], () -> method.invoke(bucket, arguments))));
+                    method.getName(), arguments == null ? "" : arguments[0], () -> invoke(method, arguments))));
+
+    private Object invoke(Method method, Object[] arguments) throws Exception {
+        try {
+            return method.invoke(bucket, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause() instanceof Exception cause ? cause : e;
+        }
+    }
 
     @Test
     void aSnapshotThatIsMisreadAllThroughOnePruningStays() throws IOException {
@@ -65,8 +74,6 @@ class BucketAnswersTest {
             bucket.put(key.toString(), flipped(key).orElseThrow());
             try {
                 return sound.call();
-            } catch (InvocationTargetException e) {
-                throw (Exception) e.getCause();
             } finally {
                 bucket.put(key.toString(), content);
             }

@@ -39,6 +39,11 @@ final class SimulatedBackupSource extends ShardsBackupSource {
     }
 
     @Override
+    public long elapsedMs() {
+        return scheduler.nowMs();
+    }
+
+    @Override
     public long earliestNowMs() {
         return schedule.world().wallClockMs();
     }

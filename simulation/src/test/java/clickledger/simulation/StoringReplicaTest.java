@@ -20,7 +20,6 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -205,7 +204,6 @@ class StoringReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the starts of the only warm replica")
     void aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms() {
         Set<Integer> slow = new HashSet<>();
         List<Integer> started = new ArrayList<>();
@@ -221,10 +219,13 @@ class StoringReplicaTest {
         world.scheduler().runFor(4000);
         started.clear();
 
-        new Inspector(world).ask(CLICKS, new SaveCheckpoint());
+        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
+        world.scheduler().runFor(40_000);
+        slow.clear();
         world.scheduler().runFor(40_000);
 
         assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
+        assertThat(leader().disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
     }
 
     /** Adds the line of an empty segment, whose digest has a name of that node's own. */

@@ -89,6 +89,17 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
     }
 
     @Override
+    public boolean lease(ShardId shard, int node, long index, Duration time) {
+        try {
+            client.postRepeatable(
+                    path(shard) + "/lease?node=" + node, Map.of("index", index, "seconds", time.toSeconds()));
+            return true;
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    @Override
     public void hold(Duration time) {
         client.postRepeatable("/v1/backup/hold", Map.of("seconds", time.toSeconds()));
     }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,11 +28,30 @@ import java.util.stream.Stream;
  * One shard's files in a backup. Each name starts with the file's size and checksum, because two replicas, or one at two
  * times, may use a name for different bytes. There may be millions, so nothing lists them: what is to be deleted follows from
  * the checkpoints that were copied and are in no snapshot.
+ *
+ * @param numbers gives what a file's name ends with, or 0. A file may leave the snapshots and return with another replica's
+ *     checkpoint, and a delete may reach a bucket at any later time. So it returns under a new name.
  */
-record BackedUpFiles(BlobStore store, ShardId shard) {
+record BackedUpFiles(BlobStore store, ShardId shard, ToLongFunction<FileRef> numbers) {
+    /** For files that are given as they are {@link #stored}. */
+    BackedUpFiles(BlobStore store, ShardId shard) {
+        this(store, shard, _ -> 0);
+    }
 
     @Format("backup.candidates")
     private record Candidates(List<FileRef> files) {}
+
+    /** Whose files a scrub goes over. */
+    enum Pass {
+        NEWEST(SCRUBBED + "/"),
+        OLDER(SCRUBBED + "/older-");
+
+        private final String prefix;
+
+        Pass(String prefix) {
+            this.prefix = prefix;
+        }
+    }
 
     static final String CANDIDATES = "to-prune";
     static final String SCRUBBED = "scrubbed";
@@ -97,15 +117,19 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     }
 
     ScrubProgress scrubProgress() throws IOException {
-        return SmallBlob.readUnlessDamaged(store, SCRUBBED + "/" + shard, FORMAT, ScrubProgress.class)
+        return scrubProgress(Pass.NEWEST);
+    }
+
+    ScrubProgress scrubProgress(Pass pass) throws IOException {
+        return SmallBlob.readUnlessDamaged(store, pass.prefix + shard, FORMAT, ScrubProgress.class)
                 .orElse(ScrubProgress.NONE);
     }
 
-    void save(ScrubProgress progress) throws IOException {
+    void save(Pass pass, ScrubProgress progress) throws IOException {
         if (progress.equals(ScrubProgress.NONE)) {
-            store.delete(SCRUBBED + "/" + shard);
+            store.delete(pass.prefix + shard);
         } else {
-            SmallBlob.write(store, SCRUBBED + "/" + shard, FORMAT, progress);
+            SmallBlob.write(store, pass.prefix + shard, FORMAT, progress);
         }
     }
 
@@ -113,12 +137,14 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     void noteLost(List<NamedFile> lost) throws IOException {
         if (!lost.isEmpty()) {
             ScrubProgress at = scrubProgress();
-            save(new ScrubProgress(
-                    at.listed(),
-                    at.checkedFiles(),
-                    Stream.concat(at.unrepaired().stream(), lost.stream())
-                            .distinct()
-                            .toList()));
+            save(
+                    Pass.NEWEST,
+                    new ScrubProgress(
+                            at.listed(),
+                            at.checkedFiles(),
+                            Stream.concat(at.unrepaired().stream(), lost.stream())
+                                    .distinct()
+                                    .toList()));
         }
     }
 
@@ -126,7 +152,9 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     void mayBecomeUnneeded(List<FileRef> listed) throws IOException {
         long last = notes().stream().mapToLong(Long::parseLong).max().orElse(0);
         long number = Math.max(last + 1, new BackupFolder(store).newestNumber() * NOTES_PER_SNAPSHOT);
-        while (!store.putIfAbsent(candidates("/" + number), Durable.encode(FORMAT, new Candidates(passing(listed))))) {
+        Candidates candidates =
+                new Candidates(passing(listed).stream().map(this::stored).toList());
+        while (!store.putIfAbsent(candidates("/" + number), Durable.encode(FORMAT, candidates))) {
             number++;
         }
     }
@@ -186,7 +214,17 @@ record BackedUpFiles(BlobStore store, ShardId shard) {
     }
 
     String path(FileRef file) {
-        return shard + "/" + nameOf(file);
+        return shard + "/" + nameOf(stored(file));
+    }
+
+    long numberOf(FileRef file) {
+        return file.name().endsWith(FileStore.ARCHIVE_SUFFIX) ? 0 : numbers.applyAsLong(file);
+    }
+
+    /** The file with its number in its name, as pruning knows it. */
+    FileRef stored(FileRef file) {
+        long number = numberOf(file);
+        return number == 0 ? file : new FileRef(file.name() + "." + number, file.sizeBytes(), file.crc32c());
     }
 
     private static String nameOf(FileRef file) {

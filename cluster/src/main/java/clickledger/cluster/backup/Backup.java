@@ -5,6 +5,8 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
@@ -24,31 +26,55 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
- * Then a short round takes new checkpoints that fit together, and copies the little that they add. Nothing is pinned, so
- * a round starts again if a replica drops a file under it.
+ * Then it takes new checkpoints that fit together, which takes seconds, and copies what they add while replicas keep their files. That
+ * round starts again if they don't fit, or a file is gone all the same.
  */
 public final class Backup {
-    /** Of the {@code lostFiles}, neither the folder nor a replica has a sound copy. They are paths in the folder. */
+    /**
+     * Files are given by their paths in the folder.
+     *
+     * @param lostFiles neither the folder nor a replica has a sound copy of them
+     * @param lostOfOlderSnapshots the same for files that only older snapshots need, each with the newest of those
+     */
     public record Result(
-            String snapshot, String completeThrough, long copiedFiles, long copiedBytes, List<String> lostFiles) {
+            String snapshot,
+            String completeThrough,
+            long copiedFiles,
+            long copiedBytes,
+            List<String> lostFiles,
+            SortedMap<String, String> lostOfOlderSnapshots) {
         /** The lost files in words. */
         public Optional<String> loss(BackupLocation location) {
-            return lostFiles.stream()
+            List<String> all = Stream.concat(lostFiles.stream(), lostOfOlderSnapshots.keySet().stream())
+                    .distinct()
+                    .toList();
+            return all.stream()
                     .findFirst()
                     .map(first -> "snapshot " + snapshot + " was taken, but " + first + " in " + location
                             + " is missing or damaged, and no replica gives it"
-                            + (lostFiles.size() == 1
+                            + (lostFiles.isEmpty()
+                                    ? ". Only snapshot " + lostOfOlderSnapshots.get(first) + " and older ones need it"
+                                    : "")
+                            + (all.size() == 1
                                     ? ""
-                                    : ". So are " + (lostFiles.size() - 1) + " more, which backup --json lists"));
+                                    : ". So are " + (all.size() - 1) + " more, which backup --json lists"));
         }
     }
 
+    /** A replica's checkpoint. */
+    private record Offer(int node, Checkpoint checkpoint) {}
+
+    private static final int OLDER_SHARE_DIVISOR = 4;
+    private static final int NOTE_TRIES = 3;
     private static final int MAX_ROUNDS = 8;
     private static final Duration HOLD = Duration.ofMinutes(2);
     private static final Duration CHECKPOINT_LIMIT = Duration.ofMinutes(2);
@@ -60,6 +86,12 @@ public final class Backup {
     private final Map<ShardId, ShardBackup> shards = new HashMap<>();
     private ShardMap map;
     private boolean rechecks;
+    private @Nullable Snapshot last;
+    private boolean mayLease;
+    private boolean mayNumber;
+
+    /** What the names of the files that the last snapshot lacks end with, or 0. */
+    private long newNumber;
 
     public Backup(BackupSource source, BackupFolder folder, Consumer<String> progress) {
         this.source = source;
@@ -85,25 +117,32 @@ public final class Backup {
         }
     }
 
+    /** Nobody else knows the names that it has used, so one failure of the bucket must not end this. */
     private void noteFilesIfOvertaken(long afterNumber) {
-        try {
-            if (folder.store().isBucket() && !shards.isEmpty() && folder.newestNumber() > afterNumber + 1) {
-                for (ShardBackup shard : shards.values()) {
-                    shard.noteAgain();
+        for (int tries = 1; ; tries++) {
+            try {
+                if (folder.store().isBucket() && !shards.isEmpty() && folder.newestNumber() > afterNumber + 1) {
+                    for (ShardBackup shard : shards.values()) {
+                        shard.noteAgain();
+                    }
+                }
+                return;
+            } catch (IOException e) {
+                if (tries == NOTE_TRIES) {
+                    progress.accept("some unneeded files may stay, since " + e.getMessage());
+                    return;
                 }
             }
-        } catch (IOException e) {
-            progress.accept("some unneeded files may stay, since " + e.getMessage());
         }
     }
 
     private Result takeAfter(long afterNumber, int keep, boolean recheck) throws IOException {
-        prepare(recheck);
+        prepare(afterNumber, recheck);
         boolean hasUnreadFiles = !recheck && !folder.snapshots().isEmpty();
         Set<String> suspects = folder.makeRoom(keep);
         source.forEach(map.allShards(), shard -> {
-            Optional<Checkpoint> existing = checkpoint(shard, 0);
-            existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
+            Optional<Checkpoint> existing = offer(shard, 0).map(Offer::checkpoint);
+            existing.ifPresent(checkpoint -> of(shard).copy(checkpoint));
             progress.accept("copied " + shard + " as of its last checkpoint");
             return existing;
         });
@@ -118,6 +157,12 @@ public final class Backup {
         if (unsealedLoss(snapshot).isEmpty()) {
             folder.prune(keep, suspects, progress);
         }
+        SortedMap<String, String> lostOfOlder = new OlderSnapshots(source, folder, name, snapshot)
+                .scrub(
+                        map.allShards(),
+                        shard -> recheck
+                                ? Long.MAX_VALUE
+                                : Math.ceilDiv(scrubOf(shard).shareBytes(), OLDER_SHARE_DIVISOR));
         return new Result(
                 name,
                 Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(),
@@ -125,19 +170,28 @@ public final class Backup {
                 shards.values().stream().mapToLong(ShardBackup::copiedBytes).sum(),
                 shards.entrySet().stream()
                         .flatMap(shard -> shard.getValue().lacking().stream()
-                                .map(named -> folder.pathOf(shard.getKey(), named.file())))
+                                .map(named -> shard.getValue().files().path(named.file())))
                         .distinct()
                         .sorted()
-                        .toList());
+                        .toList(),
+                lostOfOlder);
+    }
+
+    private ShardBackup of(ShardId shard) {
+        return Objects.requireNonNull(shards.get(shard));
+    }
+
+    private BackupScrub scrubOf(ShardId shard) {
+        return new BackupScrub(of(shard).files(), of(shard));
     }
 
     /** After the snapshot, so that it delays none. */
     private void scrub(Snapshot snapshot, boolean readsShare) {
         source.forEach(map.allShards(), shard -> {
-            ShardBackup backup = Objects.requireNonNull(shards.get(shard));
+            ShardBackup backup = of(shard);
             long before = backup.copiedFiles();
             try {
-                new BackupScrub(folder.files(shard), backup).run(snapshot.of(shard), readsShare);
+                scrubOf(shard).run(snapshot.of(shard), readsShare);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -159,12 +213,13 @@ public final class Backup {
                 .min(Comparator.naturalOrder());
     }
 
-    private void prepare(boolean recheck) throws IOException {
+    private void prepare(long afterNumber, boolean recheck) throws IOException {
         String sound = folder.newestSound().orElse(null);
         Snapshot last = sound == null ? null : folder.read(sound);
+        this.last = last;
         rechecks = recheck;
         cover(map);
-        checkpoint(ShardId.CONTROL, 0).ifPresent(this::coverMapOf);
+        offer(ShardId.CONTROL, 0).map(Offer::checkpoint).ifPresent(this::coverMapOf);
         if (!folder.snapshots().isEmpty()) {
             try {
                 requireToContinue(last == null ? folder.history() : History.of(last));
@@ -172,16 +227,24 @@ public final class Backup {
                 throw e.getCause();
             }
         }
+        if ((folder.store().isBucket() && mayNumber) || (last != null && last.numbers() != null)) {
+            newNumber = afterNumber + 1;
+        }
         if (last != null && !recheck) {
             for (ShardId shard : last.shardMap().allShards()) {
-                Objects.requireNonNull(shards.get(shard)).buildOn(last.of(shard), Long.parseLong(folder.newest()));
+                of(shard).buildOn(last.of(shard), Long.parseLong(folder.newest()));
             }
         }
     }
 
     private void coverMapOf(Checkpoint control) {
         ControlSnapshot.savedBy(RosterKeeper.NAME, control)
-                .ifPresent(roster -> cover(Wire.decode(roster, Roster.class).shardMap(spec)));
+                .map(saved -> Wire.decode(saved, Roster.class))
+                .ifPresent(roster -> {
+                    mayLease = roster.allows(FormatGate.LEASED_FILES);
+                    mayNumber = roster.allows(FormatGate.NUMBERED_BACKUP_FILES);
+                    cover(roster.shardMap(spec));
+                });
         Offloaded offloaded = ControlSnapshot.offloaded(control);
         shards.values().forEach(shard -> shard.leaveOut(offloaded));
     }
@@ -189,7 +252,13 @@ public final class Backup {
     private void cover(ShardMap current) {
         map = current;
         for (ShardId shard : map.allShards()) {
-            shards.computeIfAbsent(shard, _ -> new ShardBackup(source, folder.files(shard), rechecks));
+            shards.computeIfAbsent(shard, _ -> {
+                Map<FileRef, Long> numbers = last == null ? Map.of() : last.numbersOf(shard);
+                return new ShardBackup(
+                        source,
+                        new BackedUpFiles(folder.store(), shard, file -> numbers.getOrDefault(file, newNumber)),
+                        rechecks);
+            });
         }
     }
 
@@ -197,11 +266,10 @@ public final class Backup {
         if (!history.clusterId().equals(spec.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
-        Function<ShardId, ShardBackup> files = shard -> Objects.requireNonNull(shards.get(shard));
         if (!history.fitsIn(map)) {
             coverMapOf(takeCheckpoint(ShardId.CONTROL));
         }
-        history.lackedBy(source, map, this::takeCheckpoint, files).ifPresent(lack -> {
+        history.lackedBy(source, map, this::takeCheckpoint, this::of).ifPresent(lack -> {
             throw new ConfigException(
                     "the cluster doesn't continue the newest snapshot in " + folder.describe() + ": "
                             + lack
@@ -217,24 +285,24 @@ public final class Backup {
             Checkpoint controlBefore = takeCheckpoint(ShardId.CONTROL);
             coverMapOf(controlBefore);
             Optional<String> problem;
-            long askedAtMs;
-            try {
-                problem = takeAll(ShardId.Kind.LEDGER, taken);
-                askedAtMs = spec.manualClock() ? 0 : source.earliestNowMs();
-                problem = problem.or(() -> takeAll(ShardId.Kind.CLICK, taken));
-            } finally {
-                source.hold(Duration.ZERO);
-            }
-            problem = problem.or(() -> takeControl(controlBefore, taken));
-            if (problem.isEmpty()) {
-                Snapshot snapshot = new Snapshot(
-                        spec.grownTo(map),
-                        map.allShards().stream().map(taken::get).toList(),
-                        spec.manualClock() ? 0 : source.leaptMs(),
-                        askedAtMs);
-                problem = snapshot.misfit().or(() -> unsealedLoss(snapshot));
+            try (LeasedCheckpoints leases = new LeasedCheckpoints(source)) {
+                long askedAtMs;
+                try {
+                    problem = takeAll(ShardId.Kind.LEDGER, taken, leases);
+                    askedAtMs = spec.manualClock() ? 0 : source.earliestNowMs();
+                    problem = problem.or(() -> takeAll(ShardId.Kind.CLICK, taken, leases));
+                } finally {
+                    source.hold(Duration.ZERO);
+                }
+                problem = problem.or(() -> takeControl(controlBefore, taken, leases));
                 if (problem.isEmpty()) {
-                    return snapshot;
+                    Snapshot snapshot = snapshotOf(taken, askedAtMs);
+                    problem = snapshot.misfit()
+                            .or(() -> copyLeased(snapshot, leases))
+                            .or(() -> unsealedLoss(snapshot));
+                    if (problem.isEmpty()) {
+                        return snapshot;
+                    }
                 }
             }
             // Each new shard may have spoilt a round.
@@ -245,50 +313,77 @@ public final class Backup {
         }
     }
 
-    /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
-    private Optional<String> takeAll(ShardId.Kind kind, Map<ShardId, Checkpoint> taken) {
-        return source.forEach(map.shards(kind), shard -> takeOne(shard, taken)).stream()
-                .flatMap(Optional::stream)
-                .findFirst();
+    private Snapshot snapshotOf(Map<ShardId, Checkpoint> taken, long askedAtMs) {
+        return new Snapshot(
+                spec.grownTo(map),
+                map.allShards().stream().map(taken::get).toList(),
+                spec.manualClock() ? 0 : source.leaptMs(),
+                askedAtMs,
+                newNumber == 0
+                        ? null
+                        : map.allShards().stream()
+                                .map(shard -> Objects.requireNonNull(taken.get(shard)).files().stream()
+                                        .map(of(shard).files()::numberOf)
+                                        .toList())
+                                .toList());
     }
 
-    private Optional<String> takeOne(ShardId shard, Map<ShardId, Checkpoint> taken) {
-        source.hold(HOLD);
-        Checkpoint checkpoint = takeCheckpoint(shard);
-        taken.put(shard, checkpoint);
-        return copyFiles(shard, checkpoint);
+    /** Takes new checkpoints of all shards of a kind, and says what went wrong. */
+    private Optional<String> takeAll(ShardId.Kind kind, Map<ShardId, Checkpoint> taken, LeasedCheckpoints leases) {
+        return firstProblem(map.shards(kind), shard -> {
+            source.hold(HOLD);
+            return secure(shard, takeOffer(shard), taken, leases);
+        });
     }
 
-    private Optional<String> takeControl(Checkpoint before, Map<ShardId, Checkpoint> taken) {
-        Optional<Checkpoint> joined = ControlSnapshot.between(before, takeCheckpoint(ShardId.CONTROL), spec);
-        if (joined.isEmpty()) {
-            return Optional.of("a period was sealed meanwhile");
-        }
-        taken.put(ShardId.CONTROL, joined.get());
-        return copyFiles(ShardId.CONTROL, joined.get());
+    private Optional<String> takeControl(Checkpoint before, Map<ShardId, Checkpoint> taken, LeasedCheckpoints leases) {
+        Offer after = takeOffer(ShardId.CONTROL);
+        Optional<Checkpoint> joined = ControlSnapshot.between(before, after.checkpoint(), spec);
+        return joined.isEmpty()
+                ? Optional.of("a period was sealed meanwhile")
+                : secure(ShardId.CONTROL, new Offer(after.node(), joined.get()), taken, leases);
     }
 
-    private Optional<String> copyFiles(ShardId shard, Checkpoint checkpoint) {
-        return Objects.requireNonNull(shards.get(shard)).copy(checkpoint);
+    /** Has the replica keep the checkpoint's files, or else copies them at once. */
+    private Optional<String> secure(
+            ShardId shard, Offer offer, Map<ShardId, Checkpoint> taken, LeasedCheckpoints leases) {
+        taken.put(shard, offer.checkpoint());
+        return mayLease && leases.take(shard, offer.node(), offer.checkpoint().index())
+                ? Optional.empty()
+                : of(shard).copy(offer.checkpoint(), leases::renewIfDue);
+    }
+
+    private Optional<String> copyLeased(Snapshot snapshot, LeasedCheckpoints leases) {
+        return firstProblem(
+                map.allShards().stream().filter(leases::has).toList(),
+                shard -> of(shard).copy(snapshot.of(shard), leases::renewIfDue));
+    }
+
+    private Optional<String> firstProblem(List<ShardId> some, Function<ShardId, Optional<String>> work) {
+        return source.forEach(some, work).stream().flatMap(Optional::stream).findFirst();
+    }
+
+    private Checkpoint takeCheckpoint(ShardId shard) {
+        return takeOffer(shard).checkpoint();
     }
 
     /** A checkpoint that holds all that the shard had stored before the call. */
-    private Checkpoint takeCheckpoint(ShardId shard) {
+    private Offer takeOffer(ShardId shard) {
         long minIndex = source.askForCheckpoint(shard);
-        List<Checkpoint> found = new ArrayList<>();
+        List<Offer> found = new ArrayList<>();
         if (!source.await(
                 CHECKPOINT_LIMIT,
-                () -> found.addAll(checkpoint(shard, minIndex).stream().toList()))) {
+                () -> found.addAll(offer(shard, minIndex).stream().toList()))) {
             throw new IllegalStateException("no replica of " + shard + " has saved its checkpoint");
         }
         return found.getFirst();
     }
 
     /** Any replica's checkpoint at or past the index. */
-    private Optional<Checkpoint> checkpoint(ShardId shard, long minIndex) {
-        return Objects.requireNonNull(shards.get(shard)).nodes().stream()
-                .flatMap(node -> source.checkpoint(shard, node).stream())
-                .filter(checkpoint -> checkpoint.index() >= minIndex)
+    private Optional<Offer> offer(ShardId shard, long minIndex) {
+        return of(shard).nodes().stream()
+                .flatMap(node -> source.checkpoint(shard, node).map(checkpoint -> new Offer(node, checkpoint)).stream())
+                .filter(offer -> offer.checkpoint().index() >= minIndex)
                 .findFirst();
     }
 }

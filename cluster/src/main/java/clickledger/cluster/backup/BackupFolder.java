@@ -197,7 +197,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         return content;
     }
 
-    /** Where it keeps a shard's file. */
+    /** Where it keeps a shard's file, unless it is a bucket. */
     public String pathOf(ShardId shard, FileRef file) {
         return files(shard).path(file);
     }
@@ -208,6 +208,18 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
 
     BackedUpFiles files(ShardId shard) {
         return new BackedUpFiles(store, shard);
+    }
+
+    /** Under the names that the snapshot has for them. */
+    BackedUpFiles files(Snapshot snapshot, ShardId shard) {
+        Map<FileRef, Long> numbers = snapshot.numbersOf(shard);
+        return new BackedUpFiles(store, shard, file -> numbers.getOrDefault(file, 0L));
+    }
+
+    List<FileRef> storedFiles(Snapshot snapshot, ShardId shard) {
+        return snapshot.of(shard).files().stream()
+                .map(files(snapshot, shard)::stored)
+                .toList();
     }
 
     /** Ends a backup, whose files must all be there, and returns its name. It fails unless the newest is still the one that the backup began after. */
@@ -283,8 +295,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
                     || Pruning.keeps(later, 0, keep)
                     || (store.isBucket() && Pruning.endsRecentDay(later, 0))) {
                 for (ShardId shard : snapshot.shardMap().allShards()) {
-                    kept.computeIfAbsent(shard, _ -> new HashSet<>())
-                            .addAll(snapshot.of(shard).files());
+                    kept.computeIfAbsent(shard, _ -> new HashSet<>()).addAll(storedFiles(snapshot, shard));
                 }
             } else {
                 dropped.addFirst(name);
@@ -361,10 +372,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         if (snapshot != null) {
             for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
                 if (snapshot.shardMap().has(shard.getKey())) {
-                    files(shard.getKey())
-                            .deleteUnless(
-                                    shard.getValue(),
-                                    snapshot.of(shard.getKey()).files());
+                    files(shard.getKey()).deleteUnless(shard.getValue(), storedFiles(snapshot, shard.getKey()));
                 }
             }
         }

@@ -42,9 +42,24 @@ public interface BackupSource {
     /** All its pieces. */
     static void download(BackupSource source, ShardId shard, int node, FileRef file, OutputStream out)
             throws IOException {
+        download(source, shard, node, file, out, () -> {});
+    }
+
+    static void download(
+            BackupSource source, ShardId shard, int node, FileRef file, OutputStream out, Runnable beforeEach)
+            throws IOException {
         for (long offset = 0; offset < file.sizeBytes(); offset += RemoteReplica.PIECE_BYTES) {
+            beforeEach.run();
             out.write(source.piece(shard, node, file, offset));
         }
+    }
+
+    /** Has the node keep that checkpoint's files for so long from now, and says whether it does. */
+    boolean lease(ShardId shard, int node, long index, Duration time);
+
+    /** A clock that never goes back. */
+    default long elapsedMs() {
+        return Duration.ofNanos(System.nanoTime()).toMillis();
     }
 
     /** Makes the click shards keep the batches that they deliver. It replaces any earlier hold. */

@@ -127,7 +127,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     private List<String> tokenNames(Snapshot of, boolean revoked) {
         Map<String, Boolean> isRevoked = new TreeMap<>();
-        ControlSnapshot.tokenChanges(of.of(ShardId.CONTROL), this::fetchOfControl)
+        ControlSnapshot.tokenChanges(of.of(ShardId.CONTROL), file -> fetchOfControl(of, file))
                 .forEach(token -> isRevoked.put(token.name(), token.revoked() != null));
         return isRevoked.entrySet().stream()
                 .filter(token -> token.getValue() == revoked)
@@ -135,10 +135,10 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                 .toList();
     }
 
-    private FileStore fetchOfControl(FileRef file) {
+    private FileStore fetchOfControl(Snapshot of, FileRef file) {
         FileStore store = new MemoryFileStore();
         try {
-            folder.files(ShardId.CONTROL).restore(file, store);
+            folder.files(of, ShardId.CONTROL).restore(file, store);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -184,7 +184,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     private void readThrough(ShardId shard, Optional<EarlierFiles> kept) throws IOException {
         Offloaded offloaded = offloaded();
-        BackedUpFiles backedUp = folder.files(shard);
+        BackedUpFiles backedUp = folder.files(snapshot, shard);
         for (FileRef listed : snapshot.of(shard).files()) {
             List<FileRef> needed = new ArrayList<>();
             if (!new NamedFile(listed, listed).isIn(offloaded, shard)) {
@@ -241,7 +241,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         SealedFiles sealed = new SealedFiles(snapshot);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
-            BackedUpFiles backedUp = folder.files(shard);
+            BackedUpFiles backedUp = folder.files(snapshot, shard);
             EarlierFiles earlier = new EarlierFiles(seeding.data(), shard);
             try (Disk.Store store = seeding.openStore(shard)) {
                 Copy copy = named -> earlier.giveTo(store, named.file())

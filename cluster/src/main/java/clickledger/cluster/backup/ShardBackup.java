@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the files that one shard's checkpoints need. It holds the names of one part at a time. For one thread at a time. */
 final class ShardBackup {
-    /** So that a file which was deleted from the folder comes back by itself: after at most 115 backups, at five years. */
-    private static final int OLD_PARTS_LOOKED_AT = 16;
-
     /** Past so many it notes only one for each day. The others are met again in their turn. */
     private static final int MAX_LACKING = 1000;
 
@@ -46,7 +43,9 @@ final class ShardBackup {
     private final Set<Integer> without = new HashSet<>();
 
     private final Map<Integer, Integer> failuresByNode = new HashMap<>();
+    private @Nullable LastSnapshot last;
     private @Nullable String problem;
+    private Runnable onEachStep = () -> {};
     private String lastFailure = "";
     private Offloaded offloaded = Offloaded.NONE;
     private long copiedFiles;
@@ -58,13 +57,13 @@ final class ShardBackup {
         this.recheck = recheck;
     }
 
-    /** Takes a finished snapshot's word for its parts, but for a few whose turn it is. */
+    /** Takes a finished snapshot's word for its files, from the next {@link #copy} on. */
     void buildOn(Checkpoint snapshot, long number) {
-        List<FileRef> parts =
-                snapshot.files().stream().filter(CheckpointPart::isPart).toList();
-        for (int i = OLD_PARTS_LOOKED_AT; i < parts.size(); i++) {
-            whole.add(parts.get((int) ((number * OLD_PARTS_LOOKED_AT + i) % parts.size())));
-        }
+        last = new LastSnapshot(files, snapshot.files(), number);
+    }
+
+    BackedUpFiles files() {
+        return files;
     }
 
     /** A snapshot needs none of the files that its control shard knows to be offloaded. */
@@ -79,7 +78,29 @@ final class ShardBackup {
 
     /** It goes on past a file that it can't get. Unless the cluster has lost that too, it says why it could not get the first. */
     Optional<String> copy(Checkpoint checkpoint) {
+        try {
+            return copyAll(checkpoint);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The same, with something to do for each file and each piece of one. */
+    Optional<String> copy(Checkpoint checkpoint, Runnable meanwhile) {
+        onEachStep = meanwhile;
+        try {
+            return copy(checkpoint);
+        } finally {
+            onEachStep = () -> {};
+        }
+    }
+
+    private Optional<String> copyAll(Checkpoint checkpoint) throws IOException {
         problem = null;
+        if (last != null) {
+            whole.addAll(last.whole(checkpoint.files(), this::leavesOut));
+            last = null;
+        }
         Set<FileRef> needed = Set.copyOf(checkpoint.files());
         lacking.removeIf(named -> !named.isAmong(needed));
         List<FileRef> wanted = checkpoint.files().stream()
@@ -88,22 +109,18 @@ final class ShardBackup {
         if (wanted.isEmpty()) {
             return Optional.empty();
         }
-        try {
-            files.mayBecomeUnneeded(checkpoint.files());
-            // The replicas may drop any of these soon, but never what a part names.
-            List<FileRef> present = wanted.stream()
-                    .filter(file -> get(new NamedFile(file, file)) && !lacking.contains(new NamedFile(file, file)))
-                    .toList();
-            for (FileRef listed : present) {
-                long failed = namedBy(listed).stream()
-                        .filter(file -> !get(new NamedFile(file, listed)))
-                        .count();
-                if (failed == 0) {
-                    whole.add(listed);
-                }
+        files.mayBecomeUnneeded(checkpoint.files());
+        // The replicas may drop any of these soon, but never what a part names.
+        List<FileRef> present = wanted.stream()
+                .filter(file -> get(new NamedFile(file, file)) && !lacking.contains(new NamedFile(file, file)))
+                .toList();
+        for (FileRef listed : present) {
+            long failed = namedBy(listed).stream()
+                    .filter(file -> !get(new NamedFile(file, listed)))
+                    .count();
+            if (failed == 0) {
+                whole.add(listed);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
         return Optional.ofNullable(problem);
     }
@@ -140,7 +157,7 @@ final class ShardBackup {
             FileStore memory = new MemoryFileStore();
             try (FileStore.Sink sink = memory.create(file.name())) {
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
-                BackupSource.download(source, files.shard(), node, file, content);
+                BackupSource.download(source, files.shard(), node, file, content, onEachStep);
                 sink.write(content.toByteArray());
                 if (!sink.finish().equals(file)) {
                     throw new DamagedFileException(file.name(), "node " + node + " has other bytes in it");
@@ -193,6 +210,7 @@ final class ShardBackup {
 
     /** Says whether that is all that can be done for it. */
     private boolean get(NamedFile named) {
+        onEachStep.run();
         if (leavesOut(named) || files.has(named.file(), recheck) || download(named.file())) {
             lacking.remove(named);
             return true;
@@ -233,7 +251,7 @@ final class ShardBackup {
                 if (!file.name().endsWith(FileStore.ARCHIVE_SUFFIX)) {
                     added.add(file);
                 }
-                files.add(file, out -> BackupSource.download(source, files.shard(), node, file, out));
+                files.add(file, out -> BackupSource.download(source, files.shard(), node, file, out, onEachStep));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
                 return true;

@@ -99,6 +99,16 @@ public abstract class ShardsBackupSource implements BackupSource {
     }
 
     @Override
+    public boolean lease(ShardId shard, int node, long index, Duration time) {
+        try {
+            once(new RemoteReplica(shards, shard, node).lease(index, time.toMillis()));
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
+    @Override
     public void hold(Duration time) {
         repeated(() -> Futures.each(
                 clickShards(), shard -> shards.callLeader(shard, new HoldBatches(time.toMillis()), TIMEOUT_MS)));

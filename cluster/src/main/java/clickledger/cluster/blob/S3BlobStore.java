@@ -48,6 +48,7 @@ public final class S3BlobStore implements BlobStore {
 
     private final BucketUrl url;
     private final String bucket;
+    private final RenewableKeys keys;
     private final S3Client s3;
     private final Duration patience;
     private volatile boolean hasAnswered;
@@ -61,7 +62,8 @@ public final class S3BlobStore implements BlobStore {
         this.patience = patience;
         this.url = url;
         bucket = url.bucket();
-        s3 = S3Clients.open(url);
+        keys = S3Clients.credentials(url);
+        s3 = S3Clients.open(url, keys);
     }
 
     @Override
@@ -248,11 +250,12 @@ public final class S3BlobStore implements BlobStore {
     }
 
     /** Keys that have expired may be renewed in their file. They get 400, which for a HEAD has no body to say why. */
-    private static boolean isRefusal(RuntimeException failure) {
+    private boolean isRefusal(RuntimeException failure) {
         return failure instanceof AwsServiceException answer
                 && answer.statusCode() < SERVER_ERROR
                 && !answer.isThrottlingException()
-                && answer.statusCode() != BAD_REQUEST;
+                && answer.statusCode() != BAD_REQUEST
+                && !(answer.statusCode() == FORBIDDEN && keys.haveJustChanged());
     }
 
     private static boolean hasStatus(IOException failure, int status) {

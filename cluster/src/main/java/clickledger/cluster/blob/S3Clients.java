@@ -25,13 +25,13 @@ import software.amazon.awssdk.services.s3.S3Client;
 final class S3Clients {
     private S3Clients() {}
 
-    static S3Client open(BucketUrl url) throws IOException {
+    static S3Client open(BucketUrl url, AwsCredentialsProvider keys) {
         String region = Stream.of(url.region(), System.getenv("AWS_REGION"), "us-east-1")
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow();
         return S3Client.builder()
-                .credentialsProvider(credentials(url))
+                .credentialsProvider(keys)
                 .region(Region.of(region))
                 .endpointOverride(url.endpoint())
                 .forcePathStyle(url.endpoint() != null)
@@ -44,7 +44,7 @@ final class S3Clients {
                 .build();
     }
 
-    private static AwsCredentialsProvider credentials(BucketUrl url) throws IOException {
+    static RenewableKeys credentials(BucketUrl url) throws IOException {
         try {
             AwsCredentialsProvider provider = switch (url.credentials()) {
                 case null ->
@@ -62,11 +62,12 @@ final class S3Clients {
                             .profileName("default")
                             .build();
             };
-            provider.resolveCredentials();
-            return provider;
+            RenewableKeys keys = new RenewableKeys(provider);
+            keys.resolveCredentials();
+            return keys;
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
-        } catch (SdkException | IllegalArgumentException e) {
+        } catch (SdkException e) {
             throw new IOException(
                     "no credentials for " + url + " were found. "
                             + switch (url.credentials()) {

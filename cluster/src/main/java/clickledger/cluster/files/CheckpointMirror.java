@@ -222,16 +222,19 @@ public final class CheckpointMirror {
                                     : run.store.listWorkingFiles("").stream(),
                             next));
                 })
-                .thenRun(() -> hasSwept = true);
+                .thenAccept(leftNone -> hasSwept = leftNone);
     }
 
-    /** The archive looks after its own files. */
-    private Done sweep(Stream<String> names, StoredCheckpoint kept) {
+    /** The archive looks after its own files. Says no if it has left one for a backup. */
+    private boolean sweep(Stream<String> names, StoredCheckpoint kept) {
         Set<String> needed = kept.files().stream().map(FileRef::name).collect(Collectors.toSet());
-        names.filter(name -> !needed.contains(name))
+        List<String> needless = names.filter(name -> !needed.contains(name))
                 .filter(name -> !name.endsWith(FileStore.ARCHIVE_SUFFIX) && !name.endsWith(CheckpointPart.SUFFIX))
-                .forEach(run.store::delete);
-        return Done.DONE;
+                .toList();
+        List<String> free =
+                needless.stream().filter(name -> !run.files.leases.keeps(name)).toList();
+        free.forEach(run.store::delete);
+        return free.size() == needless.size();
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -60,10 +60,12 @@ public final class FileSet {
     private StartProgress progress = new StartProgress();
 
     final Distrust distrust = new Distrust();
+    final FileLeases leases;
 
     public FileSet(ShardFolder folder, @Nullable OffloadTier tier) {
         this.folder = folder;
         offloaded = new OffloadedFiles(folder, tier);
+        leases = new FileLeases(folder);
     }
 
     public OffloadedFiles offloaded() {

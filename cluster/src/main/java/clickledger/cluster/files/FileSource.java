@@ -57,6 +57,10 @@ public final class FileSource {
         }
     }
 
+    /** See {@link FileLeases#grant}. */
+    @Format(value = "files.lease", since = 4)
+    record Lease(ShardId shard, long index, long forMs) implements Request<Done> {}
+
     @Format("files.read-chunk")
     record ReadChunk(ShardId shard, FileRef file, long offset, int maxBytes) implements Request<Chunk> {
         @Override
@@ -97,6 +101,18 @@ public final class FileSource {
                 (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read.shard(), read.afterIndex())));
         transport.serve(
                 ReadChunk.class, (_, read) -> Steps.done().thenComposeAsync(_ -> source.inTurn(read), services.loop()));
+        transport.serve(
+                Lease.class,
+                (_, lease) -> Steps.done()
+                        .thenApplyAsync(
+                                done -> {
+                                    source.holder(lease.shard())
+                                            .files()
+                                            .leases
+                                            .grant(lease.index(), lease.forMs(), services.loop(), services.space());
+                                    return done;
+                                },
+                                services.loop()));
         transport.serve(Suspect.class, (_, suspect) -> {
             source.holder(suspect.shard()).files().suspect(suspect.file());
             return Steps.done();

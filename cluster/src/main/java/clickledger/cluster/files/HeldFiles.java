@@ -8,18 +8,20 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
- * Puts off a replica's deletions of the files that its stored checkpoint or a held one still needs.
+ * Puts off a replica's deletions of the files that its stored checkpoint, a held one or a leased one still needs.
  * A crash forgets them, and the replica then deletes those files again. For any thread.
  */
 public final class HeldFiles {
     private final FileStore files;
     private final ShardFolder folder;
+    private final FileLeases leases;
     private final Set<String> putOff = new ConcurrentSkipListSet<>();
     private volatile List<List<FileRef>> held = List.of();
 
-    public HeldFiles(FileStore files, ShardFolder folder) {
+    public HeldFiles(FileStore files, FileSet set) {
         this.files = files;
-        this.folder = folder;
+        folder = set.folder();
+        leases = set.leases;
     }
 
     /** Takes what each held checkpoint lists. It doesn't wait. */
@@ -71,7 +73,7 @@ public final class HeldFiles {
         boolean needed = Stream.concat(lists.stream(), Stream.of(folder.listedFiles()))
                 .flatMap(List::stream)
                 .anyMatch(file -> file.name().equals(name));
-        if (!needed) {
+        if (!needed && !leases.keeps(name)) {
             try {
                 files.delete(name);
             } finally {

@@ -2,6 +2,7 @@ package clickledger.cluster.files;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,11 @@ public record RemoteReplica(Shards shards, ShardId shard, int node) {
     public CompletableFuture<Checkpoint> checkpointAfter(long index) {
         return shards.callNode(node, new FileSource.ReadNewerCheckpoint(shard, index), TIMEOUT_MS)
                 .thenApply(StoredCheckpoint::checkpoint);
+    }
+
+    /** Has it keep that checkpoint's files for so long from now. Fails with {@code CONFLICT} if it has stored a later one first. */
+    public CompletableFuture<Done> lease(long index, long forMs) {
+        return shards.callNode(node, new FileSource.Lease(shard, index, forMs), TIMEOUT_MS);
     }
 
     /** Unchecked. Fails with {@code NOT_FOUND} if the node has no file of that name and size. */

@@ -49,6 +49,9 @@ final class HeldCheckpoints {
 
     private long lookedMs;
 
+    /** When another replica was last seen to warm. */
+    private long sawWarmingMs = Long.MIN_VALUE;
+
     HeldCheckpoints(ReplicaInstance run, HostServices services, HeldFiles files) {
         this.run = run;
         this.services = services;
@@ -86,6 +89,12 @@ final class HeldCheckpoints {
         long nowMs = services.nowMs();
         inCompanyMs += run.detector.quorumServes() ? Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
         lookedMs = nowMs;
+        if (!held.isEmpty()
+                && services.peers().replicas(run.shard).entrySet().stream()
+                        .anyMatch(other -> other.getKey() != services.self()
+                                && other.getValue().warming())) {
+            sawWarmingMs = nowMs;
+        }
         if (storing.isDone()) {
             storing = storeNewestDue();
             Futures.whenDone(storing, (_, failure) -> {
@@ -134,8 +143,11 @@ final class HeldCheckpoints {
 
     private boolean isOverdue(Held one) {
         boolean wanted = wantedIndex >= 0 && one.checkpoint().index() >= wantedIndex;
-        return (wanted || services.space().isLow())
-                ? services.nowMs() - one.sinceMs() >= SHORT_PATIENCE_MS
+        boolean isLow = services.space().isLow();
+        // One that warms will confirm it. A replay meanwhile would leave nobody to take clicks.
+        long sinceMs = isLow ? one.sinceMs() : Math.clamp(sawWarmingMs, one.sinceMs(), one.sinceMs() + PATIENCE_MS);
+        return (wanted || isLow)
+                ? services.nowMs() - sinceMs >= SHORT_PATIENCE_MS
                 : inCompanyMs - one.sinceInCompanyMs() >= PATIENCE_MS;
     }
 

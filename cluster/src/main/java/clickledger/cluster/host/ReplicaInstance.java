@@ -93,7 +93,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         lacksRoom = services.space().isLow();
         replaysAfterDispute = services.replaysOf(shard).hasReplayedLately(services.nowMs());
         detector = ComparedInstance.detectorOf(this, services);
-        HeldFiles held = new HeldFiles(files, folder);
+        HeldFiles held = new HeldFiles(files, fileSet);
         checkpoints = new HeldCheckpoints(this, services, held);
         checksummedFiles = new ChecksummedFiles(
                 files, held, (name, checksum) -> services.loop().execute(() -> detector.wrote(name, checksum)));

@@ -11,7 +11,6 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.testkit.KnownIssue;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -173,7 +172,6 @@ class AgedBackupTest {
 
     /** As locators are, these files are listed by the checkpoint itself, and by no day's part. */
     @Test
-    @KnownIssue(failsWith = "the calls that a thousand old files add")
     void aNightCostsLittleMoreForOldFilesOutsideTheDaysParts() throws IOException {
         backUp(false);
         calls = 0;
@@ -190,6 +188,21 @@ class AgedBackupTest {
         assertThat(calls - withoutThem)
                 .as("the calls that a thousand old files add")
                 .isLessThan(500);
+    }
+
+    @Test
+    void oneOfThemThatIsGoneMakesItLookForAllOfItsKind() throws IOException {
+        while (today.size() < 1000) {
+            today.add(write(".locator"));
+        }
+        backUp(false);
+        for (String path : disk.paths(".*0\\.locator")) {
+            disk.delete(path);
+        }
+
+        backUp(false);
+
+        assertExactlyTheLastIsThere();
     }
 
     private byte[] piece(int node, FileRef file) throws IOException {

@@ -7,6 +7,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
@@ -32,10 +33,9 @@ public final class BackupAudit {
         for (String name : folder.snapshots()) {
             needed.add(name + ".snapshot");
             Snapshot snapshot = folder.read(name);
-            snapshot.spec()
-                    .initialMap()
-                    .allShards()
-                    .forEach(shard -> need(shard, snapshot.of(shard).files()));
+            for (ShardId shard : snapshot.shardMap().allShards()) {
+                need(shard, snapshot.of(shard).files(), snapshot.numbersOf(shard));
+            }
         }
     }
 
@@ -47,7 +47,7 @@ public final class BackupAudit {
     public Set<String> surplus() {
         Set<String> surplus = new TreeSet<>(disk.paths(".*"));
         surplus.removeAll(needed);
-        surplus.removeIf(path -> path.matches(BackedUpFiles.SCRUBBED + "/[a-z]+-\\d+"));
+        surplus.removeIf(path -> path.matches(BackedUpFiles.SCRUBBED + "/(older-)?[a-z]+-\\d+"));
         return surplus;
     }
 
@@ -55,9 +55,10 @@ public final class BackupAudit {
         return "%s/%d-%08x-%s".formatted(shard, file.sizeBytes(), file.crc32c(), file.name());
     }
 
-    private void need(ShardId shard, List<FileRef> files) {
+    private void need(ShardId shard, List<FileRef> files, Map<FileRef, Long> numbers) {
         for (FileRef file : files) {
-            String path = pathOf(shard, file);
+            long number = numbers.getOrDefault(file, 0L);
+            String path = pathOf(shard, file) + (number == 0 ? "" : "." + number);
             needed.add(path);
             byte[] content = disk.peek(path);
             CRC32C crc = new CRC32C();
@@ -65,7 +66,7 @@ public final class BackupAudit {
             if (content == null || (int) crc.getValue() != file.crc32c()) {
                 lacking.add(path);
             } else if (CheckpointPart.isPart(file)) {
-                need(shard, CheckpointPart.namedIn(file.name(), content));
+                need(shard, CheckpointPart.namedIn(file.name(), content), Map.of());
             }
         }
     }

@@ -3,6 +3,7 @@ package clickledger.cluster.blob;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import clickledger.cluster.config.BucketUrl;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.exception.SdkException;
 
 /** The real client, against a server that gives scripted answers. */
 class S3FaultsTest {
@@ -108,6 +110,20 @@ class S3FaultsTest {
         store.get("a");
 
         assertThat(headers("Authorization").getLast()).contains("Credential=second/");
+    }
+
+    @Test
+    void keysThatAreRenewedInTwoWritesAreWaitedFor() throws IOException {
+        script.addAll(List.of(answer(200, "one"), error(403, "SignatureDoesNotMatch"), answer(200, "two")));
+        store.get("a");
+        useKey("second");
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
+
+        RenewableKeys halved = S3Clients.credentials(BucketUrl.parse("s3://bills/main?credentials=" + keys));
+        Files.writeString(keys, "[default]\naws_access_key_id=third\n");
+        assertThatExceptionOfType(SdkException.class)
+                .as("a failure that a call waits out")
+                .isThrownBy(halved::resolveCredentials);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package clickledger.core.backup;
 
 import clickledger.core.clicks.ClickProgress;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.ledger.SourcePosition;
@@ -10,8 +11,11 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One checkpoint of every shard, from which a whole cluster can start. They must be taken in the order control, ledger,
@@ -21,13 +25,30 @@ import java.util.Optional;
  * @param checkpoints in the order of {@link ShardMap#allShards}
  * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
  * @param askedAtMs the earliest time on any clock when the click shards were asked for theirs; 0 if it was not noted
+ * @param numbers for each file that each checkpoint lists, the number that its name in the backup ends with, or 0. Null if all are 0
  */
 @Format("backup.snapshot")
 public record Snapshot(
         ClusterSpec spec,
         List<Checkpoint> checkpoints,
         @Since(1) long leaptMs,
-        @Since(2) long askedAtMs) {
+        @Since(2) long askedAtMs,
+        @Since(4) @Nullable List<List<Long>> numbers) {
+    public Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints, long leaptMs, long askedAtMs) {
+        this(spec, checkpoints, leaptMs, askedAtMs, null);
+    }
+
+    /** Of every file that the shard's checkpoint lists. None if it lacks the shard. */
+    public Map<FileRef, Long> numbersOf(ShardId shard) {
+        Map<FileRef, Long> byFile = new HashMap<>();
+        int at = shardMap().allShards().indexOf(shard);
+        List<FileRef> files = at < 0 ? List.of() : checkpoints.get(at).files();
+        for (int i = 0; i < files.size(); i++) {
+            byFile.put(files.get(i), numbers == null ? 0 : numbers.get(at).get(i));
+        }
+        return byFile;
+    }
+
     /** The shards that it has checkpoints of. */
     public ShardMap shardMap() {
         return spec.initialMap();
@@ -51,7 +72,7 @@ public record Snapshot(
     }
 
     public Snapshot askedAt(long timeMs) {
-        return new Snapshot(spec, checkpoints, leaptMs, timeMs);
+        return new Snapshot(spec, checkpoints, leaptMs, timeMs, numbers);
     }
 
     /** Says why the checkpoints don't fit: each click id must have one owner, and each ledger shard must stand where

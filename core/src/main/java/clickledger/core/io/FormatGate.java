@@ -102,6 +102,10 @@ public enum FormatGate {
     EXPIRING_TOKENS(3),
     /** A node tells which authorities it trusts, and why it refuses renewed certificates. */
     CERTIFICATES_IN_USE(3),
+    /** A replica keeps a checkpoint's files while a backup copies them. */
+    LEASED_FILES(4),
+    /** In a bucket, the name of a file that may be pruned ends with the number of the snapshot that brought it. */
+    NUMBERED_BACKUP_FILES(4),
     /** The role for backups, and the request for a node's report on them. */
     BACKUP_TO_BUCKET(3);
 

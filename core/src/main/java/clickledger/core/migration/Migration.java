@@ -49,7 +49,7 @@ public final class Migration {
             checkpoints.add(
                     new Checkpoint(checkpoint.index(), translate(shard, checkpoint.state()), checkpoint.files()));
         }
-        return new Snapshot(old.spec(), checkpoints, old.leaptMs(), old.askedAtMs());
+        return new Snapshot(old.spec(), checkpoints, old.leaptMs(), old.askedAtMs(), old.numbers());
     }
 
     public static void requireRestorable(Snapshot migrated) {

@@ -1,12 +1,15 @@
 package clickledger.server.admin;
 
 import clickledger.cluster.files.RemoteReplica;
+import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.outbox.HoldBatches;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetFirstOwnPeriod;
@@ -41,6 +44,8 @@ public final class BackupRoutes {
     record Logged(long index) {}
 
     record Hold(@Nullable Long seconds) {}
+
+    record Lease(@Nullable Long index, @Nullable Long seconds) {}
 
     /**
      * @param series of the invoices that this cluster issues, from {@code firstPeriod} on
@@ -89,6 +94,11 @@ public final class BackupRoutes {
                         .audited()
                         .query(NODE)
                         .to(CBOR, call -> replica(call).checkpoint().thenApply(BackupRoutes::cbor)),
+                Route.post(SHARD + "/lease", "Make one replica keep the files of its checkpoint, for some seconds")
+                        .allow(Role.BACKUP)
+                        .query(NODE)
+                        .takes(Lease.class)
+                        .json(Lease.class, this::lease),
                 Route.get(SHARD + "/files/{name}", "One mebibyte of a file that a checkpoint names")
                         .allow(Role.BACKUP)
                         .audited()
@@ -109,12 +119,27 @@ public final class BackupRoutes {
 
     private CompletableFuture<Hold> hold(Call call) {
         Hold hold = call.json(Hold.class);
-        Long seconds = hold.seconds();
+        long forMs = millisOf(hold.seconds());
+        return Futures.each(node.shardMap().clickShards(), shard -> node.ask(shard, new HoldBatches(forMs)))
+                .thenApply(_ -> hold);
+    }
+
+    private CompletableFuture<Lease> lease(Call call) {
+        Lease lease = call.json(Lease.class);
+        long forMs = millisOf(lease.seconds());
+        long index = Values.required("index", lease.index());
+        if (!node.allows(FormatGate.LEASED_FILES)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, "replicas keep no files for a backup until the upgrade is finished");
+        }
+        return replica(call).lease(index, forMs).thenApply(_ -> lease);
+    }
+
+    private static long millisOf(@Nullable Long seconds) {
         if (seconds == null || seconds < 0 || seconds > MAX_HOLD_SECONDS) {
             throw Problem.invalid("seconds must be from 0 to " + MAX_HOLD_SECONDS);
         }
-        return Futures.each(node.shardMap().clickShards(), shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
-                .thenApply(_ -> hold);
+        return seconds * 1000;
     }
 
     private CompletableFuture<Reply> piece(Call call) {
@@ -137,8 +162,15 @@ public final class BackupRoutes {
                 .thenCompose(this::view);
     }
 
+    /** A client repeats what is unavailable, and would wait for this very node where another could serve it. */
     private RemoteReplica replica(Call call) {
-        return new RemoteReplica(node.shards(), shard(call), (int) Math.min(call.id("node"), Integer.MAX_VALUE));
+        RemoteReplica replica =
+                new RemoteReplica(node.shards(), shard(call), (int) Math.min(call.id("node"), Integer.MAX_VALUE));
+        if (node.nodes().get().stream()
+                .anyMatch(view -> view.member().id() == replica.node() && view.state() == Peers.State.DOWN)) {
+            throw new Refusal(Refusal.Code.CONFLICT, "node " + replica.node() + " doesn't answer; ask another");
+        }
+        return replica;
     }
 
     private ShardId shard(Call call) {

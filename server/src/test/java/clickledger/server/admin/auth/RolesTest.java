@@ -109,6 +109,7 @@ class RolesTest {
             GET /v1/backup/shards/{shard}: backup operator
             POST /v1/backup/shards/{shard}/checkpoint: backup operator
             GET /v1/backup/shards/{shard}/checkpoint: backup operator
+            POST /v1/backup/shards/{shard}/lease: backup operator
             GET /v1/backup/shards/{shard}/files/{name}: backup operator
             GET /v1/gap: operator
             POST /v1/gap: operator
