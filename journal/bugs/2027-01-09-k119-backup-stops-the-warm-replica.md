@@ -1,4 +1,4 @@
-# A backup stopped a quiet shard's only warm replica
+# A backup stopped a quiet shard's only warm replica (partly open)
 
 K119. **Found by** the independent check of earlier checks' leads, made by a model, on 0.4.0.
 
@@ -11,7 +11,9 @@ A shard with steady clicks was not affected.
 
 **Cost.** The backup waits for the warming. After 2 minutes it fails, and a continuous one tries again.
 
-**Left.** With one node of three down and another's process starting for over 20 s, a backup can still make the leader replay. That was read, and not run. A starting replica may itself be the one that wants
+**Left.** With one node of three down and another's process starting for over 20 s, a backup can still make the leader replay. The simulation shows that, and no fix was tried. A starting replica may itself be the one that wants
 the checkpoint, and its request is the same as a backup's, so waiting for it could hold both up.
 
 **Test.** `StoringReplicaTest.aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms`, which was marked as expected to fail. It now also demands the checkpoint once the other is warm.
+
+**Expected to fail:** `StoringReplicaTest.norWhileOneIsDownAndTheOtherStarts`.

@@ -20,6 +20,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -226,6 +227,34 @@ class StoringReplicaTest {
 
         assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
         assertThat(leader().disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the starts of the only warm replica")
+    void norWhileOneIsDownAndTheOtherStarts() {
+        Set<Integer> slow = new HashSet<>();
+        List<Integer> started = new ArrayList<>();
+        start(real -> (context, checkpoint) -> {
+            if (context.shard().equals(CLICKS)) {
+                started.add(context.node());
+            }
+            return congested(slow).apply(real).open(context, checkpoint);
+        });
+        int warm = leader().node().id();
+        Node starting = storing(CLICKS).getFirst().node();
+        Node down = warmFollower().node();
+        slow.add(starting.id());
+        starting.kill();
+        starting.start();
+        world.scheduler().runFor(4000);
+        down.kill();
+        world.scheduler().runFor(4000);
+        started.clear();
+
+        new Inspector(world).ask(CLICKS, new SaveCheckpoint());
+        world.scheduler().runFor(40_000);
+
+        assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
     }
 
     /** Adds the line of an empty segment, whose digest has a name of that node's own. */
