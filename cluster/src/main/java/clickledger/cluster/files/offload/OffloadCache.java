@@ -8,41 +8,64 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checked pieces and whole files from the buckets, on the data disk. Those that were used longest ago go first, when it is full or the
- * disk comes near its reserve. A start empties it. Its calls wait, and are safe for any thread.
+ * disk has less than twice its reserve free. Reads and seals must go on even then. So a few pieces are held in memory, and whole files
+ * that are in use may take a quarter of what is free. A start empties it. Its calls wait, and are safe for any thread.
  */
 final class OffloadCache {
     static final String FOLDER = "offload-cache";
 
+    /** For so many calls of {@link #trim} after it was last asked for, a whole file counts as in use. */
+    static final int TRIMS_IN_USE = 300;
+
     /** What an entry counts for at least, which bounds their number. */
     private static final long LEAST_BYTES = 256 << 10;
 
+    private static final int PIECES_IN_MEMORY = 16;
+
+    /** @param inUseUntil a count of trims */
+    private record Entry(long costBytes, long inUseUntil) {}
+
     private final Disk disk;
-    private final long limitBytes;
-    private final LongPredicate canSpare;
-    private final SequencedMap<String, Long> sizes = new LinkedHashMap<>(16, 0.75f, true);
+    private final OffloadReader.Room room;
+    private final SequencedMap<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<String, byte[]> inMemory = new LinkedHashMap<>(16, 0.75f, true);
     private long usedBytes;
+    private long trims;
     private @Nullable FileStore store;
 
-    OffloadCache(Disk disk, long limitBytes, LongPredicate canSpare) {
+    OffloadCache(Disk disk, OffloadReader.Room room) {
         this.disk = disk;
-        this.limitBytes = limitBytes;
-        this.canSpare = canSpare;
+        this.room = room;
     }
 
     synchronized boolean has(String entry) {
-        return sizes.get(entry) != null && disk.exists(FOLDER + "/" + entry);
+        return inMemory.containsKey(entry) || isOnDisk(entry);
+    }
+
+    /** Says no if it lacks the whole file. */
+    synchronized boolean use(String file) {
+        entries.computeIfPresent(file, (_, entry) -> new Entry(entry.costBytes(), trims + TRIMS_IN_USE));
+        return isOnDisk(file);
     }
 
     /** Says no if it lacks the entry. */
     boolean read(String entry, long position, byte[] into, int offset, int length) throws IOException {
+        byte[] piece = fromMemory(entry);
+        if (piece != null) {
+            System.arraycopy(piece, Math.toIntExact(position), into, offset, length);
+            return true;
+        }
         try {
-            if (has(entry)) {
+            if (isOnDisk(entry)) {
                 store().read(entry, position, into, offset, length);
                 return true;
             }
@@ -53,60 +76,116 @@ final class OffloadCache {
     }
 
     /** One at a time for each entry. */
-    void add(String entry, long sizeBytes, BlobStore.Source source) throws IOException {
-        long costBytes = Math.max(sizeBytes, LEAST_BYTES);
-        reserve(entry, costBytes);
-        boolean added = false;
-        try (FileStore.Sink sink = store().create(entry)) {
-            source.writeTo(sink);
-            sink.finish();
-            added = true;
-        } finally {
-            settle(entry, costBytes, added);
+    void addPiece(String entry, byte[] piece) throws IOException {
+        if (!add(entry, piece.length, false, out -> out.write(piece))) {
+            holdInMemory(entry, piece);
+        }
+    }
+
+    /** Likewise. */
+    void addWhole(String file, long sizeBytes, BlobStore.Source source) throws IOException {
+        if (!add(file, sizeBytes, true, source)) {
+            throw new IOException("there is no room for it within offload.cache and a quarter of the free disk");
         }
     }
 
     /** Drops a file and its pieces. */
     synchronized void forget(String file) throws IOException {
-        for (String entry : List.copyOf(sizes.keySet())) {
+        inMemory.keySet().removeIf(entry -> entry.endsWith(file));
+        for (String entry : List.copyOf(entries.keySet())) {
             if (entry.endsWith(file)) {
                 drop(entry);
             }
         }
     }
 
-    /** Says whether so many more bytes then fit. */
-    synchronized boolean makeRoom(long bytes) throws IOException {
-        var _ = store();
-        while (usedBytes + bytes > limitBytes || !canSpare.test(bytes)) {
-            if (sizes.isEmpty()) {
-                return false;
-            }
-            drop(sizes.sequencedKeySet().getFirst());
+    synchronized void trim() throws IOException {
+        trims++;
+        var _ = makeRoom(0, true);
+    }
+
+    private boolean add(String entry, long sizeBytes, boolean isWhole, BlobStore.Source source) throws IOException {
+        long costBytes = Math.max(sizeBytes, LEAST_BYTES);
+        if (!reserve(entry, costBytes, isWhole)) {
+            return false;
+        }
+        boolean added = false;
+        try (FileStore.Sink sink = store().create(entry)) {
+            source.writeTo(sink);
+            sink.finish();
+            added = true;
+        } finally {
+            settle(entry, costBytes, isWhole, added);
         }
         return true;
     }
 
-    private synchronized void reserve(String entry, long costBytes) throws IOException {
-        drop(entry);
-        if (!makeRoom(costBytes)) {
-            throw new IOException("there is no room for it within offload.cache and above disk.reserve");
-        }
-        usedBytes += costBytes;
+    /** Says whether so many more bytes then fit. A piece takes no room from a file that is in use. */
+    private synchronized boolean makeRoom(long bytes, boolean isWhole) throws IOException {
+        var _ = store();
+        dropWhile(() -> !canSpare(bytes), entry -> entry.inUseUntil() <= trims);
+        BooleanSupplier fits = () -> canSpare(bytes)
+                || (isWhole
+                        && usedBytes + bytes
+                                <= Math.min(room.limitBytes(), (room.freeBytes().getAsLong() + usedBytes) / 4));
+        dropWhile(() -> !fits.getAsBoolean(), _ -> isWhole);
+        return fits.getAsBoolean();
     }
 
-    private synchronized void settle(String entry, long costBytes, boolean added) {
+    private boolean canSpare(long bytes) {
+        return usedBytes + bytes <= room.limitBytes()
+                && room.freeBytes().getAsLong() - bytes >= 2 * room.reserveBytes();
+    }
+
+    private synchronized void dropWhile(BooleanSupplier isNeeded, Predicate<Entry> mayGo) throws IOException {
+        while (isNeeded.getAsBoolean()) {
+            Optional<String> oldest = entries.entrySet().stream()
+                    .filter(entry -> mayGo.test(entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .findFirst();
+            if (oldest.isEmpty()) {
+                return;
+            }
+            drop(oldest.get());
+        }
+    }
+
+    private synchronized boolean reserve(String entry, long costBytes, boolean isWhole) throws IOException {
+        drop(entry);
+        boolean fits = makeRoom(costBytes, isWhole);
+        if (fits) {
+            usedBytes += costBytes;
+        }
+        return fits;
+    }
+
+    private synchronized void settle(String entry, long costBytes, boolean isWhole, boolean added) {
         if (added) {
-            sizes.put(entry, costBytes);
+            entries.put(entry, new Entry(costBytes, isWhole ? trims + TRIMS_IN_USE : 0));
         } else {
             usedBytes -= costBytes;
         }
     }
 
+    private synchronized boolean isOnDisk(String entry) {
+        return entries.get(entry) != null && disk.exists(FOLDER + "/" + entry);
+    }
+
+    private synchronized byte @Nullable [] fromMemory(String entry) {
+        return inMemory.get(entry);
+    }
+
+    private synchronized void holdInMemory(String entry, byte[] piece) {
+        inMemory.put(entry, piece);
+        if (inMemory.size() > PIECES_IN_MEMORY) {
+            inMemory.pollFirstEntry();
+        }
+    }
+
     private synchronized void drop(String entry) throws IOException {
-        Long costBytes = sizes.remove(entry);
-        if (costBytes != null) {
-            usedBytes -= costBytes;
+        Entry dropped = entries.remove(entry);
+        if (dropped != null) {
+            usedBytes -= dropped.costBytes();
             store().delete(entry);
         }
     }

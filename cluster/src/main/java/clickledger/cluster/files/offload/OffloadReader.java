@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Reads offloaded files from either bucket, through the node's {@link OffloadCache}. Its calls are safe for any thread, and fail with
@@ -38,6 +38,9 @@ public final class OffloadReader {
     private static final int MAX_FETCHES = 32;
     private static final int MAX_DOUBTED = 100;
     private static final int HASHES_KEPT = 20_000;
+
+    /** The cache's bound, and the data disk's reserve and free space. */
+    record Room(long limitBytes, long reserveBytes, LongSupplier freeBytes) {}
 
     /** A file of which one bucket gave a bad copy. */
     private record Doubted(ShardId shard, FileRef file) {}
@@ -55,10 +58,10 @@ public final class OffloadReader {
     private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
     private final AtomicInteger keptHashes = new AtomicInteger();
 
-    public OffloadReader(OffloadStores stores, Disk disk, long cacheBytes, LongPredicate canSpare, Executor threads) {
+    OffloadReader(OffloadStores stores, Disk disk, Room room, Executor threads) {
         this.stores = stores;
         this.threads = threads;
-        cache = new OffloadCache(disk, cacheBytes, canSpare);
+        cache = new OffloadCache(disk, room);
     }
 
     /** As {@link FileStore#read}. */
@@ -73,10 +76,11 @@ public final class OffloadReader {
             String entry = number + "-" + shard + "-" + HexFormat.of().toHexDigits(file.crc32c()) + "-" + file.name();
             try {
                 if (!cache.read(entry, inPiece, into, offset + done, step)) {
-                    fetch(entry, shard, file, (store, receipt) -> {
-                        byte[] piece = store.piece(shard, receipt, number);
-                        cache.add(entry, piece.length, out -> out.write(piece));
-                    });
+                    fetch(
+                            entry,
+                            shard,
+                            file,
+                            (store, receipt) -> cache.addPiece(entry, store.piece(shard, receipt, number)));
                     if (!cache.read(entry, inPiece, into, offset + done, step)) {
                         throw unavailable(file, "the cache could not keep it");
                     }
@@ -97,13 +101,13 @@ public final class OffloadReader {
 
     /** The path on the data disk of a whole archive file. It stays there until the cache needs its room. */
     public String whole(ShardId shard, FileRef file) {
-        if (!cache.has(file.name())) {
+        if (!cache.use(file.name())) {
             fetch(
                     file.name(),
                     shard,
                     file,
                     (store, receipt) ->
-                            cache.add(file.name(), file.sizeBytes(), out -> store.download(shard, receipt, out)));
+                            cache.addWhole(file.name(), file.sizeBytes(), out -> store.download(shard, receipt, out)));
         }
         return OffloadCache.FOLDER + "/" + file.name();
     }
@@ -116,7 +120,7 @@ public final class OffloadReader {
 
     /** Gives back the room that the data disk has come to need. */
     public Done trim() throws IOException {
-        var _ = cache.makeRoom(0);
+        cache.trim();
         return Done.DONE;
     }
 

@@ -41,12 +41,11 @@ public final class OffloadTier {
     public OffloadTier(OffloadStores stores, Disk disk, Settings settings, Executor threads) throws IOException {
         this.stores = stores;
         this.disk = disk;
-        long keptFreeBytes = 2 * settings.get(Setting.DISK_RESERVE);
         reader = new OffloadReader(
                 stores,
                 disk,
-                settings.get(Setting.OFFLOAD_CACHE),
-                bytes -> disk.freeBytes() - bytes >= keptFreeBytes,
+                new OffloadReader.Room(
+                        settings.get(Setting.OFFLOAD_CACHE), settings.get(Setting.DISK_RESERVE), disk::freeBytes),
                 threads);
         saved = disk.exists(FILE)
                 ? SmallFile.readUnlessDamaged(disk, FILE, FORMAT, Offloaded.class)

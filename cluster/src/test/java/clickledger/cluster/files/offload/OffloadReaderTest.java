@@ -17,7 +17,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.Durable;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -31,7 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OffloadReaderTest {
     private static final ShardId SHARD = ShardId.ledger(0);
     private static final int CACHE_BYTES = 3 * Receipt.PIECE_BYTES;
+    private static final long RESERVE_BYTES = 100L * Receipt.PIECE_BYTES;
 
     @TempDir
     Path folder;
@@ -47,7 +47,7 @@ class OffloadReaderTest {
     private final byte[] content = new byte[5 * Receipt.PIECE_BYTES + 17];
     private final Set<String> hanging = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Done> recovery = new CompletableFuture<>();
-    private final AtomicBoolean hasRoom = new AtomicBoolean(true);
+    private final AtomicLong freeBytes = new AtomicLong(10 * RESERVE_BYTES);
     private OffloadStores stores;
     private Receipt receipt;
     private OffloadReader reader;
@@ -63,8 +63,7 @@ class OffloadReaderTest {
         for (OffloadStore store : stores.each()) {
             store.secure(SHARD, receipt, out -> out.write(content));
         }
-        reader = new OffloadReader(
-                stores, new LocalDisk(folder), CACHE_BYTES, _ -> hasRoom.get(), Thread::startVirtualThread);
+        reader = readerWithACacheOf(CACHE_BYTES);
     }
 
     @Test
@@ -77,10 +76,9 @@ class OffloadReaderTest {
                     .isEqualTo(Arrays.copyOfRange(content, from, Math.min(from + length, content.length)));
             assertThat(cachedBytes()).isBetween(1L, (long) CACHE_BYTES);
         }
-        hasRoom.set(false);
+        freeBytes.set(RESERVE_BYTES * 3 / 2);
         reader.trim();
         assertThat(cachedBytes()).isZero();
-        assertThatThrownBy(() -> firstOfPiece(0)).hasMessageContaining("disk.reserve");
     }
 
     @Test
@@ -163,11 +161,39 @@ class OffloadReaderTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "there is no room for it")
-    void aPieceIsGivenThoughTheCacheHasNoRoomForIt() {
-        hasRoom.set(false);
+    void aPieceIsGivenThoughTheCacheHasNoRoomForIt() throws IOException {
+        freeBytes.set(RESERVE_BYTES * 3 / 2);
 
+        assertThat(reader.read(SHARD, receipt.file(), 0, content.length)).isEqualTo(content);
+        assertThat(cachedBytes()).isZero();
+    }
+
+    @Test
+    void aLowDiskKeepsAWholeFileOnlyWhileARecountUsesIt() throws IOException {
+        reader = readerWithACacheOf(RESERVE_BYTES);
+        freeBytes.set(RESERVE_BYTES / 2);
+
+        Path whole = folder.resolve(reader.whole(SHARD, receipt.file()));
         assertThat(firstOfPiece(0)).isEqualTo(content[0]);
+        for (int trims = 1; trims < OffloadCache.TRIMS_IN_USE; trims++) {
+            reader.trim();
+        }
+        assertThat(whole).hasBinaryContent(content);
+
+        reader.trim();
+        assertThat(cachedBytes()).isZero();
+
+        freeBytes.set(2L * content.length);
+        assertThatThrownBy(() -> reader.whole(SHARD, receipt.file()))
+                .hasMessageContaining("a quarter of the free disk");
+    }
+
+    private OffloadReader readerWithACacheOf(long bytes) {
+        return new OffloadReader(
+                stores,
+                new LocalDisk(folder),
+                new OffloadReader.Room(bytes, RESERVE_BYTES, freeBytes::get),
+                Thread::startVirtualThread);
     }
 
     private byte firstOfPiece(int number) {
