@@ -1,13 +1,15 @@
-# With hung buckets, a read of an old day blocks yesterday's (open)
+# With hung buckets, a read of an old day blocked yesterday's
 
 K118. **Found by** the independent check of backups, restores and offloading, made by a model, on 0.4.0.
 
-**How it shows.** Both buckets hung, and each node was asked twice for an offloaded day's `sources.csv`. For 45 to 60 s no node gave yesterday's, which needs no bucket. Lists of conflicts held each other up in the same way.
+**How it showed.** Both buckets hung, and each node was asked twice for an offloaded day's `sources.csv`. For 45 to 60 s no node gave yesterday's, which needs no bucket. Lists of conflicts held each other up in the same way.
 
-**Cause.** `SourcesRoute` and `FindingLists` each have one thread, and fetch their files on it. `ArchiveFiles.read` sets no limit on the wait for a bucket.
+**Cause.** `SourcesRoute` and `FindingLists` each had one thread, and fetched their files on it.
 
-`SourcesRoute` now waits for files outside its turn, so only the conflicts are left.
+**Fix.** `SourcesRoute` waits for files outside its turn. A list's recount learns which files it needs only as it goes, so it starts `WithoutBuckets`. At the first offloaded file it starts again on a second thread, which may wait.
 
-**Suggested fix.** Fetch the files before taking the thread, and give up on a bucket as soon as other queries do. It has not been tried.
+**Weighed, and not built.** Giving up on a bucket after a second, as queries do, would restart the recount for each large file. The period's age doesn't tell either, since a recent retraction can reach an offloaded day.
 
-**Test.** `SourcesRouteTest.aDayWhoseBucketsHangHoldsUpNoOther` passes. The conflicts have none.
+**Cost.** Two lists can be made at once, each with a quarter of `recount.memory` and `recount.spill`. One that needs a bucket repeats the work that it did before it found that out.
+
+**Tests.** `SourcesRouteTest.aDayWhoseBucketsHangHoldsUpNoOther` and `RecountServiceTest.aListWhoseBucketsHangHoldsUpNoOther`. The finder's script passes on real nodes.

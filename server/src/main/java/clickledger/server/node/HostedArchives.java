@@ -26,6 +26,11 @@ record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implem
     }
 
     @Override
+    public boolean isOnlyInBuckets(ShardId shard, String name) {
+        return onlyInBuckets(shard, name).isPresent();
+    }
+
+    @Override
     public Path fileToRead(ShardId shard, String name) {
         return onlyInBuckets(shard, name)
                 .map(file -> dataDir.resolve(buckets.whole(shard, file)))

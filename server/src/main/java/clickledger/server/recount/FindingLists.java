@@ -57,7 +57,8 @@ public final class FindingLists {
 
     /** Starts a recount from nothing. */
     interface Recounts {
-        ShardRecount start(ShardId shard, int period, @Nullable List<CarriedFile> carried, Limits limits);
+        ShardRecount start(
+                ShardId shard, int period, @Nullable List<CarriedFile> carried, LocalArchives archives, Limits limits);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(FindingLists.class);
@@ -71,7 +72,11 @@ public final class FindingLists {
     private final Path folder;
     private final Limits limits;
     private final Recounts recounts;
+    private final LocalArchives archives;
     private final RecountThread maker;
+
+    /** Makes the lists that turn out to need offloaded files, so that buckets which hang hold up no other. */
+    private final RecountThread fetchingMaker;
 
     /** One page at a time bounds the memory. */
     private final RecountThread reader;
@@ -85,9 +90,14 @@ public final class FindingLists {
     /** A failed one stays until the list is asked for again. */
     private final Map<Path, Attempt> making = new ConcurrentHashMap<>();
 
-    /** @param lastFailure that of the attempt before, which callers hear of until this one has ended */
+    /**
+     * @param firstTry what it reads on the {@link #maker}
+     * @param lastFailure that of the attempt before, which callers hear of until this one has ended
+     */
     private record Attempt(
-            CompletableFuture<Done> made, @Nullable Refusal lastFailure) {
+            CompletableFuture<Done> made,
+            WithoutBuckets firstTry,
+            @Nullable Refusal lastFailure) {
         Optional<Refusal> failure() {
             if (!made.isCompletedExceptionally()) {
                 return Optional.ofNullable(lastFailure);
@@ -101,7 +111,9 @@ public final class FindingLists {
         }
     }
 
-    FindingLists(Path folder, Limits sealing, Recounts recounts, Duration standstill) {
+    FindingLists(Path folder, Limits sealing, LocalArchives archives, Recounts recounts, Duration standstill) {
+        this.archives = archives;
+        fetchingMaker = new RecountThread("recount-old-list", MAX_WAITING_LISTS, standstill);
         maker = new RecountThread("recount-list", MAX_WAITING_LISTS, standstill);
         reader = new RecountThread("recount-page", MAX_WAITING_PAGES, standstill);
         this.folder = folder;
@@ -143,9 +155,7 @@ public final class FindingLists {
                 list,
                 (_, last) -> last != null && !last.made().isCompletedExceptionally()
                         ? last
-                        : new Attempt(
-                                maker.submit(() -> make(request)),
-                                last == null ? null : last.failure().orElseThrow()));
+                        : begin(request, last == null ? null : last.failure().orElseThrow()));
         return attempt.made()
                 .copy()
                 .orTimeout(ANSWER_WITHIN_MS, TimeUnit.MILLISECONDS)
@@ -154,7 +164,7 @@ public final class FindingLists {
                         return read(request);
                     }
                     throw attempt.failure().orElseGet(() -> {
-                        maker.requireMoving();
+                        (attempt.firstTry().hasRefused() ? fetchingMaker : maker).requireMoving();
                         return notReady();
                     });
                 })
@@ -163,11 +173,24 @@ public final class FindingLists {
 
     void close() {
         maker.close();
+        fetchingMaker.close();
         reader.close();
     }
 
-    private Done make(Read request) {
-        try (ShardRecount recount = recounts.start(request.shard(), request.period(), request.carried(), limits)) {
+    private Attempt begin(Read request, @Nullable Refusal lastFailure) {
+        WithoutBuckets local = new WithoutBuckets(archives);
+        return new Attempt(
+                maker.submit(() -> make(request, local))
+                        .exceptionallyCompose(failure -> local.hasRefused()
+                                ? fetchingMaker.submit(() -> make(request, archives))
+                                : CompletableFuture.failedFuture(failure)),
+                local,
+                lastFailure);
+    }
+
+    private Done make(Read request, LocalArchives from) {
+        try (ShardRecount recount =
+                recounts.start(request.shard(), request.period(), request.carried(), from, limits)) {
             if (!keep(request.shard(), recount.finish())) {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "the node has too little free disk for this list");
             }

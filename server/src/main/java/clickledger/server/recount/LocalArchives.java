@@ -13,6 +13,10 @@ public interface LocalArchives {
 
     Path file(ShardId shard, String name);
 
+    default boolean isOnlyInBuckets(ShardId shard, String name) {
+        return false;
+    }
+
     /** Where to read it. An offloaded file is fetched first, into a cache. */
     default Path fileToRead(ShardId shard, String name) {
         return file(shard, name);

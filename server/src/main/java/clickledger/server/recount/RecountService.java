@@ -93,7 +93,7 @@ public final class RecountService implements AutoCloseable {
         this.archives = archives;
         this.limits = limits;
         this.scratch = scratch;
-        this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, this::newRecount, standstill);
+        this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, archives, this::newRecount, standstill);
         Scratch.delete(scratch.resolve(FINDINGS));
         Scratch.deleteLeftovers(scratch);
     }
@@ -265,14 +265,15 @@ public final class RecountService implements AutoCloseable {
         ShardRecount recount = recounts.get(shard);
         if (recount == null || recount.period() != period) {
             discard(shard);
-            recount = newRecount(shard, period, null, ifNew);
+            recount = newRecount(shard, period, null, archives, ifNew);
             recounts.put(shard, recount);
         }
         return recount;
     }
 
-    private ShardRecount newRecount(ShardId shard, int period, @Nullable List<CarriedFile> carried, Limits within) {
-        return new ShardRecount(spec, shard, period, carried, archives, within, scratch);
+    private ShardRecount newRecount(
+            ShardId shard, int period, @Nullable List<CarriedFile> carried, LocalArchives from, Limits within) {
+        return new ShardRecount(spec, shard, period, carried, from, within, scratch);
     }
 
     private void discard(ShardId shard) {

@@ -74,6 +74,7 @@ class RecountServiceTest {
     private final List<ArchivedSegment> segments = new CopyOnWriteArrayList<>();
     private final List<Long> missing = new ArrayList<>();
     private final List<String> damaged = new CopyOnWriteArrayList<>();
+    private final Set<String> offloaded = ConcurrentHashMap.newKeySet();
     private final Set<Long> described = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> onOpen = _ -> {};
     private volatile BooleanSupplier isWarming = () -> false;
@@ -282,6 +283,38 @@ class RecountServiceTest {
 
         listingMayGoOn.complete(Done.DONE);
         first.exceptionally(_ -> null).join();
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> service.findings(old).join().conflicts().size() == 1);
+    }
+
+    @Test
+    void aListWhoseBucketsHangHoldsUpNoOther() {
+        archive("old", 1, START_MS - 90 * DAY_MS);
+        archive("old", 2, START_MS - 90 * DAY_MS);
+        archive("a", 1, START_MS);
+        offloaded.add(segments.getFirst().attempts().ref().name());
+        CompletableFuture<Done> bucketIsAsked = new CompletableFuture<>();
+        CompletableFuture<Done> bucketAnswers = new CompletableFuture<>();
+        onOpen = name -> {
+            if (offloaded.contains(name)) {
+                bucketIsAsked.complete(Done.DONE);
+                bucketAnswers.join();
+            }
+        };
+        FindingLists.Read old = new FindingLists.Read(SHARD, PERIOD - 90, true, 0, 10, null);
+        FindingLists.Read recent = new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null);
+        try {
+            var _ = service.findings(old);
+            bucketIsAsked.join();
+
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .until(() -> service.findings(recent).join().conflicts().isEmpty());
+        } finally {
+            bucketAnswers.complete(Done.DONE);
+        }
+
         await().atMost(Duration.ofMinutes(1))
                 .ignoreExceptions()
                 .until(() -> service.findings(old).join().conflicts().size() == 1);
@@ -510,6 +543,11 @@ class RecountServiceTest {
         public Path file(ShardId shard, String name) {
             onOpen.accept(name);
             return store.directory().resolve(name);
+        }
+
+        @Override
+        public boolean isOnlyInBuckets(ShardId shard, String name) {
+            return offloaded.contains(name);
         }
 
         @Override
