@@ -18,7 +18,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +26,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old days go to buckets that fail and lie. At each deletion the world checks that both truly had the file. */
 class OffloadSimulationTest {
@@ -319,7 +320,6 @@ class OffloadSimulationTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the files of a bucket that counts as full")
     void aNewBucketCountsAsFullOnlyOnceItHasWhatTheOtherCouldNotGiveForAWhile() throws IOException {
         script.age(200);
         script.offloadAll();
@@ -337,32 +337,82 @@ class OffloadSimulationTest {
         }
         script.newOffloader().scrub(1);
 
-        if (script.state().stores().contains("far")
-                && script.state().scrub().lost().isEmpty()) {
-            assertThat(script.disks.get("far").list("archive"))
-                    .as("the files of a bucket that counts as full")
-                    .hasSize(sound.size());
-        }
+        assertThat(script.state().stores()).containsExactly("near");
+        script.offloadAll();
+        assertThat(script.state().stores()).containsExactly("far", "near");
+        assertThat(script.disks.get("far").list("archive")).hasSize(sound.size());
     }
 
     @Test
-    @KnownIssue(failsWith = "gives a sound copy of attempts-")
-    void aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded() {
+    void aBucketThatLosesObjectsButKeepsItsMarkIsFilledAgain() throws IOException {
+        offloadSomeDays();
+        Offloader leader = script.newOffloader();
+        leader.spotCheck();
+        assertThat(script.state().stores()).containsExactly("far", "near");
+        script.disks.get("far").delete("archive");
+
+        leader.spotCheck();
+
+        assertThat(script.state().stores()).containsExactly("near");
+        script.offloadAll();
+        assertThat(script.state().stores()).containsExactly("far", "near");
+        assertThat(script.disks.get("far").list("archive"))
+                .isEqualTo(script.disks.get("near").list("archive"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"attempts-", "manifest-"})
+    void aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded(String kind) throws IOException {
         script.age(30);
-        String lost = script.world
-                .node(1)
-                .dataDisk()
-                .paths("click-0/files/attempts-.*")
-                .getFirst();
-        for (Node node : script.world.nodes()) {
-            node.expectDamagedFiles();
-            node.dataDisk().takeTargetAway(lost);
-        }
+        String lost = firstFile(kind);
+        byte[] sound = script.world.node(1).dataDisk().peek(lost).clone();
+        lose(lost, script.world.nodes());
 
         script.offloadAll();
 
         assertThat(script.state().throughPeriod())
                 .isGreaterThan(script.world.spec().firstPeriod());
+        assertThat(script.state().scrub().lost())
+                .map(named -> named.shard() + "/files/" + named.file().name())
+                .containsExactly(lost);
+        script.newOffloader().spotCheck();
+        assertThat(script.state().stores()).hasSize(2);
+
+        for (Node node : script.world.nodes()) {
+            node.dataDisk().replace(lost, sound);
+        }
+        script.newOffloader().scrub(1);
+        assertThat(script.state().scrub().lost()).isEmpty();
+        script.awaitEviction();
+    }
+
+    @Test
+    void aFileIsNotGivenUpWhileItMayBeOnAColdDiskThatIsAway() throws IOException {
+        script.age(30);
+        String lost = firstFile("attempts-");
+        lose(lost, script.world.nodes().subList(1, 3));
+        script.world.node(1).expectDamagedFiles();
+        script.world.node(1).dataDisk().takeTargetAway(lost);
+
+        tryAFewTimes();
+
+        assertThat(script.failures.getLast()).contains("gives a sound copy of attempts-");
+        assertThat(script.state().isEmpty()).isTrue();
+    }
+
+    private String firstFile(String kind) {
+        return script.world
+                .node(1)
+                .dataDisk()
+                .paths("click-0/files/" + kind + ".*")
+                .getFirst();
+    }
+
+    private static void lose(String path, List<Node> nodes) throws IOException {
+        for (Node node : nodes) {
+            node.expectDamagedFiles();
+            node.dataDisk().delete(path);
+        }
     }
 
     private void offloadSomeDays() {

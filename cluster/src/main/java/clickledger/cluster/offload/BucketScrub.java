@@ -9,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,10 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads both copies of every offloaded file, and replaces a bad one by the other, or by a replica's if one is left. So it also fills
@@ -24,6 +29,8 @@ import java.util.function.BiConsumer;
 final class BucketScrub {
     static final long FILL_STEP_BYTES = 1L << 30;
 
+    private static final Logger LOG = LoggerFactory.getLogger(BucketScrub.class);
+    private static final int SPOTS_A_DAY = 4;
     private static final long REST_MS = Duration.ofDays(30).toMillis();
 
     /** What a file counts for at least, since it costs requests. */
@@ -35,6 +42,11 @@ final class BucketScrub {
     private final OffloadStores stores;
     private long readBytes;
 
+    /** The days and runs that {@link #sampledCover} covers. Checkpoints are too large to be read for every spot check. */
+    private List<Listed> sampled = List.of();
+
+    private Offloaded sampledCover = Offloaded.NONE;
+
     BucketScrub(ReplicaFiles replicas, OffloadStores stores) {
         this.replicas = replicas;
         this.stores = stores;
@@ -45,21 +57,70 @@ final class BucketScrub {
     }
 
     /** It tries the lost files again, and then reads whole days or runs until it has passed {@code bytes}. */
-    Offloaded.Scrub goOn(Offloaded state, long nowMs, long bytes) throws IOException {
+    Offloaded goOn(Offloaded state, long nowMs, long bytes) throws IOException {
         Offloaded.Scrub at = state.scrub();
         Set<Offloaded.LostFile> lost = new LinkedHashSet<>();
         for (Offloaded.LostFile earlier : stillNeeded(at.lost())) {
             check(earlier.shard(), earlier.file(), lost);
         }
-        // More may have been lost than are noted.
-        boolean startsAgain = (at.lost().size() == Offloaded.Scrub.MAX_LOST && lost.size() < Offloaded.Scrub.MAX_LOST)
-                || (at.endedAtMs() != 0 && nowMs - at.endedAtMs() >= REST_MS);
-        if (at.endedAtMs() != 0 && !startsAgain) {
+        // Nothing else would tell of the files that the list had no room for.
+        Offloaded from = at.mayOmitLost() && lost.size() < Offloaded.Scrub.MAX_LOST
+                ? state.refilling(state.marks().getLast().store())
+                : state;
+        return from.with(from.stores(), pass(from, lost, nowMs, bytes));
+    }
+
+    /**
+     * Asks both buckets for a few files by chance, and for some of the oldest, which a rule for expiry takes first. A bucket that
+     * lacks one has probably lost more, so it is filled again.
+     */
+    Offloaded spotCheck(Offloaded state, RandomGenerator random) throws IOException {
+        Offloaded cover = Offloaded.NONE.atLeast(state);
+        if (!cover.equals(sampledCover)) {
+            sampled = List.copyOf(all(state).values());
+            sampledCover = cover;
+        }
+        if (sampled.isEmpty()) {
+            return state;
+        }
+        for (Listed listed : List.of(sampled.getFirst(), sampled.get(random.nextInt(sampled.size())))) {
+            for (FileRef file : someOf(listed, random)) {
+                List<String> lacking = stores.lacking(listed.shard(), file);
+                boolean isKnown = lacking.size() == stores.each().size()
+                        && (state.scrub().mayOmitLost()
+                                || state.scrub().lost().stream()
+                                        .anyMatch(lost -> lost.file().equals(file)));
+                if (!lacking.isEmpty() && !isKnown) {
+                    LOG.warn("{} has lost {}, so all its files are checked", lacking.getFirst(), file.name());
+                    return state.refilling(lacking.getFirst());
+                }
+            }
+        }
+        return state;
+    }
+
+    private List<FileRef> someOf(Listed listed, RandomGenerator random) throws IOException {
+        try {
+            List<FileRef> files = new ArrayList<>(
+                    CheckpointPart.isPart(listed.file())
+                            ? replicas.namedBy(listed.shard(), listed.file())
+                            : List.of(listed.file()));
+            Collections.shuffle(files, random);
+            return files.subList(0, Math.min(files.size(), SPOTS_A_DAY));
+        } catch (FileNotFoundException _) {
+            return List.of();
+        }
+    }
+
+    private Offloaded.Scrub pass(Offloaded state, Set<Offloaded.LostFile> lost, long nowMs, long bytes)
+            throws IOException {
+        Offloaded.Scrub at = state.scrub();
+        if (at.endedAtMs() != 0 && nowMs - at.endedAtMs() < REST_MS) {
             return new Offloaded.Scrub(at.stores(), "", at.endedAtMs(), List.copyOf(lost));
         }
         long endBytes = readBytes + bytes;
         for (Map.Entry<String, Listed> next :
-                all(state).tailMap(startsAgain ? "" : at.after(), false).entrySet()) {
+                all(state).tailMap(at.after(), false).entrySet()) {
             check(next.getValue().shard(), next.getValue().file(), lost);
             if (readBytes >= endBytes) {
                 return new Offloaded.Scrub(at.stores(), next.getKey(), 0, List.copyOf(lost));
@@ -68,15 +129,21 @@ final class BucketScrub {
         return new Offloaded.Scrub(at.stores(), "", nowMs, List.copyOf(lost));
     }
 
-    /** A replica with an old disk reports runs that were merged into others before those were offloaded. */
+    /**
+     * A replica with an old disk reports runs that were merged into others before those were offloaded. A child drops the parts that it
+     * has inherited.
+     */
     private List<Offloaded.LostFile> stillNeeded(List<Offloaded.LostFile> reported) throws IOException {
+        Predicate<Offloaded.LostFile> isListed =
+                lost -> lost.shard().kind() == ShardId.Kind.LEDGER || CheckpointPart.isPart(lost.file());
         List<Offloaded.LostFile> needed = new ArrayList<>(reported);
-        for (ShardId shard :
-                reported.stream().map(Offloaded.LostFile::shard).distinct().toList()) {
-            if (shard.kind() == ShardId.Kind.LEDGER) {
-                List<FileRef> runs = replicas.checkpoint(shard).files();
-                needed.removeIf(lost -> lost.shard().equals(shard) && !runs.contains(lost.file()));
-            }
+        for (ShardId shard : reported.stream()
+                .filter(isListed)
+                .map(Offloaded.LostFile::shard)
+                .distinct()
+                .toList()) {
+            List<FileRef> listed = replicas.checkpoint(shard).files();
+            needed.removeIf(isListed.and(lost -> lost.shard().equals(shard) && !listed.contains(lost.file())));
         }
         return needed;
     }

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class OffloadService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OffloadService.class);
     private static final Duration PAUSE = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_SPOT_CHECKS = Duration.ofMinutes(1);
     private static final Duration SLOW_LOOK = Duration.ofSeconds(10);
 
     /**
@@ -84,6 +85,7 @@ public final class OffloadService implements AutoCloseable {
     private volatile boolean closed;
     private volatile long answeredAtNs = System.nanoTime();
     private long scrubDueNs = System.nanoTime();
+    private long spotCheckDueNs = System.nanoTime();
 
     private OffloadService(NodeConfig config, OffloadTier tier, Shards shards, BooleanSupplier leads) {
         this.tier = tier;
@@ -156,6 +158,10 @@ public final class OffloadService implements AutoCloseable {
         if (System.nanoTime() - scrubDueNs >= 0) {
             long readBytes = offloader.scrub(scrubBytesPerSecond * PAUSE.toSeconds());
             scrubDueNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(readBytes / scrubBytesPerSecond);
+        }
+        if (System.nanoTime() - spotCheckDueNs >= 0) {
+            spotCheckDueNs = System.nanoTime() + BETWEEN_SPOT_CHECKS.toNanos();
+            offloader.spotCheck();
         }
         return offloader.advance();
     }

@@ -20,8 +20,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.random.RandomGenerator;
 
 /**
  * Copies old files from the replicas into both buckets, and then logs that they are {@link Offloaded}. Each step is safe at any later
@@ -46,6 +48,7 @@ public final class Offloader {
     private final long nonce;
     private final ReplicaFiles replicas;
     private final BucketScrub scrub;
+    private final RandomGenerator random;
     private boolean seenApart;
     private long marksMade;
 
@@ -65,6 +68,7 @@ public final class Offloader {
         this.stores = stores;
         this.limits = limits;
         this.nonce = nonce;
+        random = new SplittableRandom(nonce);
         hotMs = hot.toMillis();
         replicas = new ReplicaFiles(cluster, stores);
         scrub = new BucketScrub(replicas, stores);
@@ -97,15 +101,24 @@ public final class Offloader {
         Offloaded state = control.ask(new Offloaded.Read());
         long before = scrub.readBytes();
         if (state.scrub().stores().equals(stores.addresses())) {
-            change(control, state, state.with(state.stores(), scrub.goOn(state, nowMs(), bytes)));
+            change(control, state, scrub.goOn(state, nowMs(), bytes));
         }
         return scrub.readBytes() - before;
+    }
+
+    /** See {@link BucketScrub#spotCheck}. It leaves buckets alone that are being filled. */
+    public void spotCheck() throws IOException {
+        Offloaded state = control.ask(new Offloaded.Read());
+        if (state.stores().containsAll(stores.addresses())
+                && state.scrub().stores().equals(stores.addresses())) {
+            change(control, state, scrub.spotCheck(state, random));
+        }
     }
 
     /** Has the scrub take these files up at once, which also asks the replicas for them. For any node. */
     public static void reportLost(Control control, List<Offloaded.LostFile> files) {
         Offloaded state = control.ask(new Offloaded.Read());
-        change(control, state, state.with(state.stores(), state.scrub().withLost(files)));
+        change(control, state, state.withLost(files));
     }
 
     /** A mark alone proves nothing: another cluster that shares an emptied bucket marks it, and fills in only its own files. */
@@ -127,7 +140,8 @@ public final class Offloader {
 
     /** A file that is lost for good must not stop all offloading, but two wrong URLs must. */
     private Offloaded fill(Offloaded state) throws IOException {
-        Offloaded.Scrub next = scrub.goOn(state, nowMs(), BucketScrub.FILL_STEP_BYTES);
+        Offloaded.Scrub next =
+                scrub.goOn(state, nowMs(), BucketScrub.FILL_STEP_BYTES).scrub();
         if (!next.lost().isEmpty() && Collections.disjoint(state.stores(), stores.addresses())) {
             throw new IOException(
                     "neither bucket has " + next.lost().getFirst().file().name()
@@ -150,16 +164,15 @@ public final class Offloader {
                 .sorted()
                 .limit(2)
                 .toArray();
+        List<Offloaded.LostFile> lost = new ArrayList<>();
         for (Map.Entry<ShardId, List<ArchiveState.Day>> shard : days.entrySet()) {
             for (ArchiveState.Day day : shard.getValue()) {
                 if (periods.length > 0 && day.period() == periods[0]) {
-                    for (FileRef file : replicas.namedBy(shard.getKey(), day.part())) {
-                        replicas.secure(shard.getKey(), file);
-                    }
+                    lost.addAll(replicas.secureAllOf(shard.getKey(), day.part()));
                 }
             }
         }
-        return state.withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
+        return state.withLost(lost).withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
     }
 
     private Offloaded offloadRuns(Offloaded state, int due) throws IOException {
@@ -172,7 +185,7 @@ public final class Offloader {
             if (!runs.isEmpty()) {
                 replicas.requireOnAllVoters(ledger, runs);
                 for (FileRef run : runs) {
-                    replicas.secure(ledger, run);
+                    next = next.withLost(replicas.secureAllOf(ledger, run));
                 }
                 next = next.withRunsThrough(
                         ledger.index(),

@@ -11,6 +11,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Birth;
+import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.io.ByteArrayOutputStream;
@@ -91,10 +92,49 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
         throw new FileNotFoundException("no replica of " + shard + " gives " + part.name());
     }
 
-    /** Returns only once both buckets have given the file back whole. They may be all that has it, if it was offloaded before. */
-    void secure(ShardId shard, FileRef file) throws IOException {
-        if (!upload(shard, file) && !stores.mend(shard, file)) {
+    /**
+     * Returns only once both buckets have given back a run, or all the files that a part names. They may be all that has one, if it was
+     * offloaded before.
+     *
+     * @return those that it does without, since waiting won't bring them back
+     */
+    List<Offloaded.LostFile> secureAllOf(ShardId shard, FileRef listed) throws IOException {
+        List<FileRef> files;
+        try {
+            files = CheckpointPart.isPart(listed) ? namedBy(shard, listed) : List.of(listed);
+        } catch (FileNotFoundException _) {
+            return List.of(requireLost(shard, listed, listed));
+        }
+        List<Offloaded.LostFile> lost = new ArrayList<>();
+        for (FileRef file : files) {
+            if (!upload(shard, file) && !stores.mend(shard, file)) {
+                lost.add(requireLost(shard, file, listed));
+            }
+        }
+        return lost;
+    }
+
+    /** No replica repairs an offloaded file, and no backup takes it. So every voter must need it, and say that it has no sound copy. */
+    private Offloaded.LostFile requireLost(ShardId shard, FileRef file, FileRef listed) throws IOException {
+        List<Integer> voters = cluster.voters(shard);
+        if (voters.isEmpty()
+                || !voters.stream()
+                        .allMatch(node -> lacks(shard, file, node)
+                                && cluster.checkpoint(shard, node)
+                                        .filter(own -> own.files().contains(listed))
+                                        .isPresent())) {
             throw new IOException("no replica of " + shard + " gives a sound copy of " + file.name());
+        }
+        return new Offloaded.LostFile(shard, file);
+    }
+
+    private boolean lacks(ShardId shard, FileRef file, int node) {
+        try {
+            return !receipt(shard, file, node, OutputStream.nullOutputStream()).describes(file);
+        } catch (FileNotFoundException | DamagedFileException _) {
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -119,11 +159,14 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
 
     private Optional<Receipt> read(ShardId shard, FileRef file, int node, OutputStream into) {
         try {
-            return Optional.of(Receipt.of(file, out -> BackupSource.download(cluster, shard, node, file, out), into))
-                    .filter(receipt -> receipt.describes(file));
+            return Optional.of(receipt(shard, file, node, into)).filter(receipt -> receipt.describes(file));
         } catch (IOException | DamagedFileException _) {
             return Optional.empty();
         }
+    }
+
+    private Receipt receipt(ShardId shard, FileRef file, int node, OutputStream into) throws IOException {
+        return Receipt.of(file, out -> BackupSource.download(cluster, shard, node, file, out), into);
     }
 
     /** An idle shard takes none unless it is asked. */

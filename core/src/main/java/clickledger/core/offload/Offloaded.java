@@ -6,6 +6,7 @@ import clickledger.core.io.Format;
 import clickledger.core.ledger.store.RunNames;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
  * @param throughPeriod it covers the files that the parts of all days up to this one name, in every click shard
  * @param throughPublishes by ledger shard, the last publish of the runs that it covers
  * @param stores the addresses of the buckets that are known to have been given all those files
- * @param marks by which it has known those buckets, and the scrub's. One that has another mark now has been emptied since
+ * @param marks by which it has known those buckets, and the scrub's. One that has another mark now has been emptied since.
+ *     The last is of the bucket whose fill began last
  */
 @Format(value = "offload.state", since = 3)
 public record Offloaded(
@@ -51,6 +53,11 @@ public record Offloaded(
         /** A new pass. */
         public static Scrub of(List<String> stores, List<LostFile> lost) {
             return new Scrub(stores, "", 0, lost);
+        }
+
+        /** Whether more files may have been lost than it names. */
+        public boolean mayOmitLost() {
+            return lost.size() == MAX_LOST;
         }
 
         public Scrub withLost(List<LostFile> more) {
@@ -99,6 +106,10 @@ public record Offloaded(
         return new Offloaded(throughPeriod, throughPublishes, newStores, marks, newScrub);
     }
 
+    public Offloaded withLost(List<LostFile> more) {
+        return with(stores, scrub.withLost(more));
+    }
+
     /** It begins a new pass over the buckets that have these marks, and stops counting on one that it has known by another. */
     public Offloaded meeting(List<Mark> found) {
         List<String> addresses = found.stream().map(Mark::store).sorted().toList();
@@ -112,6 +123,18 @@ public record Offloaded(
                 full.stream().map(Mark::store).sorted().toList(),
                 Stream.concat(full.stream(), found.stream()).distinct().toList(),
                 Scrub.of(addresses, scrub.lost()));
+    }
+
+    /** It begins a new pass, and stops counting on this bucket until that has ended. */
+    public Offloaded refilling(String store) {
+        return new Offloaded(
+                throughPeriod,
+                throughPublishes,
+                stores.stream().filter(other -> !other.equals(store)).toList(),
+                marks.stream()
+                        .sorted(Comparator.comparing(mark -> mark.store().equals(store)))
+                        .toList(),
+                Scrub.of(scrub.stores(), scrub.lost()));
     }
 
     /** This, but covering all that the other does too. */

@@ -6,6 +6,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -30,6 +31,18 @@ public record OffloadStores(List<OffloadStore> each) {
     /** A call to one that hangs takes a minute to fail. It doesn't wait. */
     List<OffloadStore> soundestFirst() {
         return !each.isEmpty() && each.getFirst().isAiling() ? each.reversed() : each;
+    }
+
+    /** The addresses of those that don't show the file, though asked twice. It reads no object. */
+    public List<String> lacking(ShardId shard, FileRef file) throws IOException {
+        List<String> lacking = new ArrayList<>();
+        for (OffloadStore store : each) {
+            boolean showsAtOnce = store.shows(shard, file);
+            if (!showsAtOnce && !store.shows(shard, file)) {
+                lacking.add(store.address());
+            }
+        }
+        return lacking;
     }
 
     /** Reads both copies through, and replaces a bad one by the other. It says no if neither is sound. */
