@@ -1,11 +1,11 @@
-# After a growth, the manual's SQL repeats each older verdict (open)
+# After a growth, the manual's SQL repeated each older verdict
 
 K144. **Found by** the independent check of growth, made by a model, on 0.4.0.
 
-**How it shows.** A cluster grew from one shard to three. The query of `docs/explain.md` then gave three rows for a window with one click and one void.
+**How it showed.** A cluster grew from one shard to three. The query of `docs/explain.md` then gave three rows for a window with one click and one void.
 
-**Cause.** An export has each shard's copy of an inherited verdict. The table `verdicts` of `docs/audit.md` keeps them all, where `attempts` keeps one.
+**Cause.** An export has each shard's copy of an inherited verdict. The table `verdicts` of `docs/audit.md` kept them all, where `attempts` keeps one.
 
-**Suggested fix.** Make that table distinct by click id and position. It has not been tried.
+**Fix.** That table is distinct by click id and position.
 
-**Test.** `RestoreIssuesTest.theManualsSqlListsAnInheritedVerdictOnce`.
+**Test.** `GrownClusterTest` counts the inherited verdicts in that table. The check's script, which runs both pages' SQL, passes.

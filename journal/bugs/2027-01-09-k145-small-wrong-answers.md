@@ -1,23 +1,23 @@
-# Small wrong answers of the commands (open)
+# Small wrong answers of the commands
 
-K145. **Found by** the independent checks of billing and of clients and connectors, made by a model, on 0.4.0.
+K145. **Found by** the independent checks of billing and of clients and connectors, made by a model, on 0.4.0. None changed a bill.
 
-**How it shows.** None changes a bill.
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| `rules list` showed a revert as a rule on all clicks | `RuleWatch.describe` lacked `backfill` | It names it | `RuleCommandsTest` |
+| The preview of a revert called clicks sealed that no invoice had billed | `PreviewSums.add` went by the service day | From format 4, click shards sum by the period that bills a click | `OddRowsTest` |
+| `void` said that a void waits only 24 h | The text was older than backfills | It names them | `OddRowsTest` |
+| `import` sent nothing of a log that began with the end of a cut line | `FileOptions.rows` judged the format by that line | A line that only closes an object, before one that opens one, is one bad row | `FileReadingTest` |
+| `void --preview` priced rows that sending rejects | It checked no texts | It shares `VerdictTexts` with the API | `OddRowsTest` |
+| The preview of credits called the repeats of a conflicting row duplicates | `CreditUpload.settle` looked again only at accepted rows | It compares every row with the first that would take its id | `OddRowsTest` |
+| `feed` wouldn't start if its file was renamed after a crash between two pages | `FeedFile.resume` looked for it only if a page was under way | It goes on if a file in the folder has the mark's length and checksum | `FeedFileTest` |
+| The product's own `credits.csv` and list of left voids were refused where a value had a backslash | `Dialect.OWN_HEADERS` lacked both | It has them | `FileReadingTest` |
 
-| what happens | where |
-|---|---|
-| `rules list` leaves out a rule's `backfill`, so a revert reads as a rule on all clicks | `RuleWatch.describe` |
-| The preview of a revert calls clicks sealed that no invoice has billed | `PreviewSums.add` goes by the service day |
-| `void` says that a void waits only 24 h, though a backfill can meet it later | `VerdictUpload.whyUnmatched` |
-| `import` sends nothing of a log that begins with the end of a cut line | `FileOptions.rows` judges the format by that line |
-| `void --preview` prices rows that sending rejects | `VoidPreview` checks no values |
-| The preview of credits calls the repeats of a conflicting row duplicates | `CreditUpload.settle` |
-| `void --retract` leaves a row's earlier void that had a wrong time and found no click | `Retraction.voidsOfRow` |
-| `feed` won't start if its file was renamed after a crash between two pages | `FeedFile.resume` |
-| The product's own `credits.csv` and list of remaining voids are refused where a value has a backslash | `Dialect.OWN_HEADERS` |
+## The ninth has no safe fix
 
-**Cause.** Each has its own, in the table.
+`void --retract` leaves a row's earlier void that had a wrong time and found no click. It lists that void and exits with 1, though the manual said that it withdraws those from before a correction.
 
-**Suggested fix.** Mend each where it arises. A preview should check its rows with the code that sending uses. None has been tried.
-
-**Test.** `SendingIssuesTest` shows the first, fourth and fifth. The others have none.
+The command can't tell that from a right void. Say a file names an id at one time, for a click that has yet to be backfilled, and later names the same id at another time, for another click. It is then cut down
+to the second row and retracted. The cluster has the same verdicts, and the command the same file, as after a correction. Withdrawing the first void would bill a fraudulent click with exit code 0.
+Leaving it costs a second command, with `--all` or the printed list. So the behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case.
+The check's script `small_file_faults.py` still reports this one.

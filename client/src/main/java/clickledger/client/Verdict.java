@@ -32,7 +32,7 @@ public record Verdict(
         RETRACT,
         /**
          * The same, but rejected as {@code no_void} if there is no such void. It then cancels none that comes later, and nor
-         * does its repeat, which is rejected as {@code void_came_later}.
+         * does its repeat, which is rejected as {@code void_came_later}, or as {@code may_be_repeat} if the cluster can't tell.
          */
         RETRACT_IF_FOUND
     }

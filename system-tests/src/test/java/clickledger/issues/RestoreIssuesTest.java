@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.contract.ManualCluster;
-import clickledger.recount.Database;
-import clickledger.recount.Limits;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
@@ -19,19 +17,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of restores and exports. A lone node was backed up before it grew, and its day was exported. */
+/** Open bugs of restores, from the backup of a lone node. */
 class RestoreIssuesTest {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
-    private static final String BEFORE_THE_GROWTH = "000001";
+    private static final String SNAPSHOT = "000001";
 
     @TempDir
     static Path old;
@@ -40,23 +36,13 @@ class RestoreIssuesTest {
     Path folder;
 
     @BeforeAll
-    static void backUpAroundAGrowth() throws IOException {
+    static void backUp() throws IOException {
         Path directory = old.resolve("cluster");
         LocalCluster.Shape shape = new LocalCluster.Shape(
                 1, NOON, Map.of("shards", "1", "ledger.shards", "1", "memory.heap", "512m", "memory.ids", "64m"));
         try (ManualCluster cluster = new ManualCluster(LocalCluster.create(directory, Ports.free(), shape), NOON)) {
             storeAndVoid(cluster, List.of("explained"), 414879);
             clickledger("backup --dir", directory, "--out", backup()).succeeded();
-            clickledger("nodes shards 2 --dir", directory).succeeded();
-            cluster.setClock(NOON.plusSeconds(3600));
-            storeAndVoid(
-                    cluster,
-                    IntStream.range(0, 50).mapToObj(id -> "other-" + id).toList(),
-                    1);
-            cluster.setClock(NOON.plus(Duration.ofDays(1)));
-            cluster.awaitSeal("2027-01-05");
-            clickledger("export --period 2027-01-05 --dir", directory, "--out", old.resolve("export"))
-                    .succeeded();
         }
     }
 
@@ -85,20 +71,6 @@ class RestoreIssuesTest {
         }
     }
 
-    @Test
-    @KnownIssue(failsWith = "the causes of the window")
-    void theManualsSqlListsAnInheritedVerdictOnce() throws IOException {
-        String script = "SET file_search_path = '" + old.resolve("export") + "';" + sqlOf("audit.md") + ";"
-                + sqlOf("explain.md").replace("29986439", Long.toString(NOON.getEpochSecond() / 60));
-        List<String> causes = new ArrayList<>();
-
-        try (Database database = new Database(new Limits(1, 1 << 28, 1 << 28), folder.resolve("spill"))) {
-            database.query(script, row -> causes.add(row.getString("action")));
-        }
-
-        assertThat(causes).containsOnly("void").as("the causes of the window").hasSize(1);
-    }
-
     private static void storeAndVoid(ManualCluster cluster, List<String> ids, long ad) {
         cluster.store(
                 "/v1/clicks",
@@ -114,7 +86,7 @@ class RestoreIssuesTest {
     private LocalCluster rehearse() throws IOException {
         Path directory = folder.resolve("rehearsal");
         clickledger(
-                        "restore --nodes 1 --set memory.heap=512m --set memory.ids=64m --snapshot " + BEFORE_THE_GROWTH,
+                        "restore --nodes 1 --set memory.heap=512m --set memory.ids=64m --snapshot " + SNAPSHOT,
                         "--port",
                         Ports.free(),
                         "--from",
@@ -131,9 +103,5 @@ class RestoreIssuesTest {
                     .findAny()
                     .orElseThrow();
         }
-    }
-
-    private static String sqlOf(String page) throws IOException {
-        return Files.readString(Path.of("../docs", page)).replaceAll("(?s).*```sql(.*?)```.*", "$1");
     }
 }

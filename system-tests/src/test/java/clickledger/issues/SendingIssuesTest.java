@@ -1,6 +1,5 @@
 package clickledger.issues;
 
-import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,12 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -22,7 +18,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /** Open bugs of the commands and routes that take files and batches. Each test has ids of its own. */
 class SendingIssuesTest {
@@ -41,19 +36,6 @@ class SendingIssuesTest {
     @AfterAll
     static void stop() {
         cluster.close();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "the clicks that the preview prices")
-    void aPreviewPricesNoVoidThatSendingRejects() throws IOException {
-        cluster.store("/v1/clicks", List.of(click("wordy", 1, 1, NOON, 1)));
-        String file = file("wordy.csv", "click_id,reason\nwordy," + "x".repeat(2000) + "\n");
-
-        JsonNode preview = run("void", file, "--preview", "--json").lastLineAsJson();
-
-        assertThat(preview.required("clicks").asInt())
-                .as("the clicks that the preview prices")
-                .isZero();
     }
 
     /** The route reserves 800 bytes a row, so unread pages that are far larger take the other tokens' room. */
@@ -88,10 +70,6 @@ class SendingIssuesTest {
 
     private static Api.Answer answered(Callable<Api.Answer> request) {
         return eventually().until(request, answer -> answer.status() != 429 && answer.status() != 503);
-    }
-
-    private static String file(String name, String text) throws IOException {
-        return Files.writeString(folder.resolve(name), text).toString();
     }
 
     private static Command run(String... words) {

@@ -148,8 +148,16 @@ record ForgedExport(Path folder) {
 
     /** The clicks and their cost, by the SQL of docs/audit.md. */
     List<Long> totalByTheManual() throws IOException {
-        String script = Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
-        return sql(script).stream().map(Long::valueOf).toList();
+        return sql(manualsScript()).stream().map(Long::valueOf).toList();
+    }
+
+    /** Runs a query of the tables that the manual's script makes. */
+    List<String> afterTheManuals(String query) throws IOException {
+        return sql(manualsScript() + ";" + query);
+    }
+
+    private static String manualsScript() throws IOException {
+        return Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
     }
 
     /** With the hash of its seal as the trusted one, and after these other arguments. */

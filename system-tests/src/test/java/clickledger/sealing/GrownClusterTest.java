@@ -164,6 +164,11 @@ class GrownClusterTest {
         }
         // The early, the late and the reinstated clicks, less the old ones.
         assertThat(new ForgedExport(audit.resolve(DAY)).totalByTheManual()).containsExactly(2L * IDS, 2 * IDS * COST);
+        assertThat(new ForgedExport(audit.resolve(DAY))
+                        .afterTheManuals(
+                                "SELECT count(*) FROM verdicts WHERE click_id LIKE 'awaited%' AND action = 'void'"))
+                .as("the verdicts that each shard inherited, once")
+                .containsExactly(Integer.toString(IDS));
         assertThat(clickledger("verify", audit.resolve(DAY), audit.resolve(NEXT_DAY), "--earlier", audit)
                         .succeeded()
                         .out())

@@ -140,9 +140,7 @@ public final class CreditUpload {
 
         @Override
         public Outcome settle(Credit credit, Outcome answered) {
-            Outcome outcome = !apply && answered.status() == Outcome.Status.ACCEPTED
-                    ? afterRowsAbove(credit, answered)
-                    : answered;
+            Outcome outcome = apply ? answered : afterRowsAbove(credit, answered);
             if (outcome.status() == Outcome.Status.ACCEPTED) {
                 count(credit);
             } else if (outcome.status() == Outcome.Status.DUPLICATE) {
@@ -171,7 +169,11 @@ public final class CreditUpload {
         }
     }
 
+    /** Where a row above would take the id, the cluster has compared this one only with the others of its request. */
     private Outcome afterRowsAbove(Credit credit, Outcome answered) {
+        if (!answered.confirmed() && !"conflict".equals(answered.code())) {
+            return answered;
+        }
         long id = hash(credit.creditId());
         long content = hash(Arrays.asList(
                         credit.advertiserId(),
@@ -184,7 +186,9 @@ public final class CreditUpload {
                         credit.servicePeriod())
                 .toString());
         if (!previewed.containsKey(id)) {
-            previewed.put(id, content);
+            if (answered.status() == Outcome.Status.ACCEPTED) {
+                previewed.put(id, content);
+            }
             return answered;
         }
         return previewed.get(id) == content

@@ -185,7 +185,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, VerdictRow row) {
         return client.submit(row.as(row.verdict().verdictId(), Verdict.Action.RETRACT_IF_FOUND))
                 .thenComposeAsync(
-                        outcome -> "void_came_later".equals(outcome.code())
+                        outcome -> "void_came_later".equals(outcome.code()) || "may_be_repeat".equals(outcome.code())
                                 ? client.submit(row.verdict())
                                 : completedFuture(outcome),
                         Thread::startVirtualThread);

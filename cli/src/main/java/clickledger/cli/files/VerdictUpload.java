@@ -177,6 +177,6 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
                 + (verdict.eventTime() == null
                         ? " of the last day has this id, and an older one needs its event_time"
                         : " of the last 60 days has this id and a time within a day of this one")
-                + "; the void takes effect only if one comes within 24 h of when it was first sent";
+                + "; the void takes effect only if one comes within 24 h of when it was first sent, or later by a backfill";
     }
 }

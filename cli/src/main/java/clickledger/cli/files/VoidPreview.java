@@ -6,6 +6,8 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.server.http.Problem;
+import clickledger.server.ingest.VerdictTexts;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
@@ -95,8 +97,15 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
 
     @Override
     public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
+        Verdict verdict = item.row().verdict();
+        try {
+            VerdictTexts.checkVoid(verdict.verdictId(), verdict.reason(), verdict.publicReason());
+        } catch (Problem problem) {
+            return CompletableFuture.completedFuture(
+                    new Outcome(Outcome.Status.REJECTED, "invalid", problem.getMessage()));
+        }
         return Objects.requireNonNull(names)
-                .find(item.row().verdict())
+                .find(verdict)
                 .thenApply(click -> {
                     click.ifPresent(item.click()::set);
                     return click.isPresent() ? VOIDS : UNMATCHED;

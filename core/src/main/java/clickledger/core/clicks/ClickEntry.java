@@ -85,7 +85,7 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset, Upkeep upkeep
         Writes writes = WritesCodec.decode(new ByteReader(bytes, start, end), isLinked);
         return header.version() >= WRITES.version()
                 ? new ClickEntry(writes, bytes, end, isLinked ? Upkeep.OF_FORMAT_4 : Upkeep.OF_FORMAT_3)
-                : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0, Upkeep.OF_FORMAT_3);
+                : new ClickEntry(writes, VarintRows.toBlocks(bytes, end), 0, Upkeep.OF_FORMAT_2);
     }
 
     AttemptRows attempts() {

@@ -289,6 +289,11 @@ final class ClickMachine implements ShardState {
         return withdrawals;
     }
 
+    /** Only to read. */
+    Verdicts verdicts() {
+        return verdicts;
+    }
+
     Verdicts.Outlook verdictOutlook() {
         return verdicts.outlook(stampMs());
     }

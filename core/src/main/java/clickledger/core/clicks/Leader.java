@@ -57,6 +57,7 @@ final class Leader {
     private final QueuedWaits queuedWaits = new QueuedWaits();
     private @Nullable Proposer proposer;
     private @Nullable AttemptLookups attemptLookups;
+    private @Nullable StrayVoids strayVoids;
     private long refusedItems;
 
     Leader(
@@ -92,6 +93,9 @@ final class Leader {
         if (attemptLookups != null) {
             attemptLookups.stop();
         }
+        if (strayVoids != null) {
+            strayVoids.stop();
+        }
         lineageLookups.stop(notLeader());
         voidLookups.stop(notLeader());
         attemptLookups = leading ? new AttemptLookups(context, ids, this::lookedUp, this::refuseOldIds) : null;
@@ -106,6 +110,7 @@ final class Leader {
                                 new StoreVerdicts(stale.group().verdicts()), false, stale.bytes(), stale.answer()),
                         this::searchFirst)
                 : null;
+        strayVoids = proposer == null ? null : new StrayVoids(context, machine, ids, proposer);
     }
 
     boolean isLeading() {
@@ -132,7 +137,9 @@ final class Leader {
             return CompletableFuture.failedFuture(new Refusal(
                     Refusal.Code.UNAVAILABLE, context.shard() + " has yet to hear that the upgrade is finished"));
         }
-        return BackfillNotice.give(context.shards(), new AttemptRows(request.rows()))
+        return requireNonNull(strayVoids)
+                .recallFor(new AttemptRows(request.rows()))
+                .thenCompose(_ -> BackfillNotice.give(context.shards(), new AttemptRows(request.rows())))
                 .thenCompose(notice -> store(request, notice));
     }
 
@@ -349,8 +356,14 @@ final class Leader {
 
     private CompletableFuture<Stored> screenAndStore(
             StoreVerdicts request, boolean asSent, VoidLookups.Result found, Set<String> outOfReach, int bytes) {
-        VerdictScreen screen =
-                new VerdictScreen(request, asSent, found, outOfReach, machine.verdictOutlook(), queuedWaits);
+        VerdictScreen screen = new VerdictScreen(
+                request,
+                asSent,
+                found,
+                outOfReach,
+                machine.verdictOutlook(),
+                queuedWaits,
+                context.allows(FormatGate.LOST_MISSES));
         boolean hasMisses = !screen.misses().isEmpty();
         CompletableFuture<?> begun = CompletableFuture.allOf(
                 logIf(machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),

@@ -35,6 +35,9 @@ public record Stored(
     /** In place of a status: the attempt is not stored, since the search of its id has not ended. */
     static final byte UNREAD = -2;
 
+    /** In place of {@link ItemStatus#UNMATCHED}: the retraction is not stored, since the shard can't tell whether it has missed before. */
+    public static final byte MAY_HAVE_MISSED = -3;
+
     public Stored(long stampMs, byte[] statuses) {
         this(stampMs, statuses, null);
     }
@@ -56,7 +59,15 @@ public record Stored(
 
     /** An item in doubt or unread is {@link ItemStatus#EARLY}: it is too early to tell, and it must be sent again. */
     public ItemStatus status(int index) {
-        return statuses[index] == IN_DOUBT || isUnread(index) ? ItemStatus.EARLY : ItemStatus.of(statuses[index]);
+        return switch (statuses[index]) {
+            case IN_DOUBT, UNREAD -> ItemStatus.EARLY;
+            case MAY_HAVE_MISSED -> ItemStatus.UNMATCHED;
+            default -> ItemStatus.of(statuses[index]);
+        };
+    }
+
+    public boolean mayHaveMissed(int index) {
+        return statuses[index] == MAY_HAVE_MISSED;
     }
 
     public boolean isUnread(int index) {

@@ -141,10 +141,20 @@ public final class Search {
     @Format("search.click-sums")
     public record ClickSums(List<ClickSum> sums, long nextPosition) {}
 
-    public record ClickSum(Burst burst, int clicks, long costMicros, int voidClicks) {
+    /** Its clicks are billed {@code periodsLate} periods after their own. Only sums with the void ones apart tell that. */
+    public record ClickSum(
+            Burst burst,
+            int clicks,
+            long costMicros,
+            int voidClicks,
+            @Since(4) int periodsLate) {
         ClickSum plus(ClickSum other) {
             return new ClickSum(
-                    burst, clicks + other.clicks, costMicros + other.costMicros, voidClicks + other.voidClicks);
+                    burst,
+                    clicks + other.clicks,
+                    costMicros + other.costMicros,
+                    voidClicks + other.voidClicks,
+                    periodsLate);
         }
     }
 

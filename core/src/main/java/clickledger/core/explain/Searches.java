@@ -15,7 +15,9 @@ import clickledger.core.explain.Search.Burst;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.explain.Search.ClickSums;
 import clickledger.core.explain.Search.VerdictRows;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.Verdict;
@@ -33,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link Search} requests and the lookups, off the loop. It finds only ids that the shard owns now. */
@@ -71,7 +74,11 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
             case Search.SumClicks sum ->
                 afterBarrier(sum.filter(), () -> {
                     Predicate<Attempt> isVoid = sum.voidApart() ? voidNow() : _ -> false;
-                    return rows -> sums(rows, sum, isVoid);
+                    ToIntFunction<StoredAttempt> periodsLate =
+                            sum.voidApart() && context.allows(FormatGate.PREVIEW_BY_BILLING_PERIOD)
+                                    ? this::periodsLate
+                                    : _ -> 0;
+                    return rows -> sums(rows, sum, isVoid, periodsLate);
                 });
             case Search.SelectVerdicts select ->
                 run(null, rows -> verdicts(select.author() == null ? rows.all() : rows, select));
@@ -193,18 +200,27 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
                         || Arrays.binarySearch(buckets, Burst.of(row.attempt()).bucket()) >= 0);
     }
 
-    private static ClickSums sums(RowSearch rows, Search.SumClicks sum, Predicate<Attempt> isVoid) {
+    private int periodsLate(StoredAttempt click) {
+        BillingCalendar calendar = context.spec().calendar();
+        long eventTimeMs = click.attempt().eventTimeMs();
+        return Stories.billingPeriod(calendar, eventTimeMs, click.stampMs()) - calendar.periodOf(eventTimeMs);
+    }
+
+    private static ClickSums sums(
+            RowSearch rows, Search.SumClicks sum, Predicate<Attempt> isVoid, ToIntFunction<StoredAttempt> periodsLate) {
+        record Key(Burst burst, int periodsLate) {}
         Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
-        Map<Burst, ClickSum> sums = new LinkedHashMap<>();
+        Map<Key, ClickSum> sums = new LinkedHashMap<>();
         for (StoredAttempt row : found.rows()) {
             if (isClickIn(sum.buckets(), row)) {
                 Burst burst = sum.buckets() != null || sum.bySource()
                         ? Burst.of(row.attempt())
                         : Burst.ofMinute(row.attempt());
+                int late = periodsLate.applyAsInt(row);
                 ClickSum one = isVoid.test(row.attempt())
-                        ? new ClickSum(burst, 0, 0, 1)
-                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0);
-                sums.merge(burst, one, ClickSum::plus);
+                        ? new ClickSum(burst, 0, 0, 1, late)
+                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0, late);
+                sums.merge(new Key(burst, late), one, ClickSum::plus);
             }
         }
         return new ClickSums(List.copyOf(sums.values()), found.nextPosition());

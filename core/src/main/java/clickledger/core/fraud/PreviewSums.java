@@ -31,7 +31,7 @@ final class PreviewSums {
     }
 
     void add(ClickSum sum) {
-        int period = calendar.periodOf(sum.burst().startMs());
+        int period = calendar.periodOf(sum.burst().startMs()) + sum.periodsLate();
         BigInteger costMicros = BigInteger.valueOf(sum.costMicros());
         periods.merge(
                 period,

@@ -80,6 +80,10 @@ public enum FormatGate {
 
     /** Such a request may give each void's advertiser. */
     LOOKUP_BY_ADVERTISER(4),
+    /** A shard that has lost its notes of missed retractions says so. Until then it answers as if it had one. */
+    LOST_MISSES(4),
+    /** A rule's preview puts each click under the period that bills it. Until then that is the click's own day. */
+    PREVIEW_BY_BILLING_PERIOD(4),
     /** A new rule's verdict ids have a salt, by which click shards count the voids that senders withdraw. */
     RULE_SALT(3),
     /** A rule voids a click again, with another verdict id, if it has withdrawn its first void itself. */

@@ -63,7 +63,9 @@ final class VerdictPart extends Part {
     void explain(Stored stored, int first, List<ItemResult> results) {
         for (int item = 0; item < items(); item++) {
             ItemStatus status = stored.status(first + item);
-            if (status == ItemStatus.UNMATCHED && Collections.binarySearch(onlyIfFound, item) >= 0) {
+            if (stored.mayHaveMissed(first + item)) {
+                results.add(ItemResult.mayBeRepeat(indexOf(item)));
+            } else if (status == ItemStatus.UNMATCHED && Collections.binarySearch(onlyIfFound, item) >= 0) {
                 results.add(ItemResult.voidCameLater(indexOf(item)));
             } else if (status == ItemStatus.EARLY) {
                 results.add(ItemResult.retry(

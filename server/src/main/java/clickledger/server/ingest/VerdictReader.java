@@ -1,10 +1,11 @@
 package clickledger.server.ingest;
 
+import static clickledger.server.ingest.VerdictTexts.MAX_ID_CHARACTERS;
+import static clickledger.server.ingest.VerdictTexts.MAX_REASON_CHARACTERS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Partitions;
-import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
@@ -32,8 +33,6 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private static final int EVENT_TIME = 4;
     private static final int PUBLIC_REASON = 5;
     private static final int ADVERTISER_ID = 6;
-    private static final int MAX_ID_CHARACTERS = 128;
-    private static final int MAX_REASON_CHARACTERS = 1_024;
 
     private final String author;
     private final Text clickId = new Text();
@@ -100,10 +99,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                 return stray.getKey().refusal(stray.getValue());
             }
         }
-        return action == Action.VOID && RuleVerdictIds.isOne(verdictId)
-                ? "verdict_id " + verdictId
-                        + " has the form rule-N-TIME, which is kept for the voids of rules; choose another"
-                : null;
+        return action == Action.VOID ? VerdictTexts.faultOfVoidId(verdictId) : null;
     }
 
     @Override

@@ -43,6 +43,7 @@ public record WriteAnswer(
         AMBIGUOUS,
         NO_VOID,
         VOID_CAME_LATER,
+        MAY_BE_REPEAT,
         TOO_MANY_WAITING,
         PERIOD_FULL,
         RETRACTED,
@@ -145,6 +146,15 @@ public record WriteAnswer(
                     Code.CONFLICT,
                     "an earlier void with this verdict_id and click_id differs in its " + field
                             + "; a changed verdict needs a new verdict_id");
+        }
+
+        static ItemResult mayBeRepeat(int index) {
+            return new ItemResult(
+                    index,
+                    Status.REJECTED,
+                    Code.MAY_BE_REPEAT,
+                    "the shard has rebuilt its verdicts, and can't tell whether this retract_if_found came before its"
+                            + " void too, so the void stands; the action retract withdraws it");
         }
 
         static ItemResult voidCameLater(int index) {

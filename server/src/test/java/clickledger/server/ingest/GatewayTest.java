@@ -177,6 +177,17 @@ class GatewayTest {
     }
 
     @Test
+    void aRetractionThatMayHaveMissedHasACodeOfItsOwn() {
+        cluster.on(StoreVerdicts.class, (_, _) -> new Stored(NOW_MS, new byte[] {Stored.MAY_HAVE_MISSED}));
+
+        Answer answer = client.post(
+                "/v1/verdicts", "{\"verdict_id\":\"v\",\"click_id\":\"c\",\"action\":\"retract_if_found\"}");
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.json().at("/results/0/code").asString()).isEqualTo("may_be_repeat");
+    }
+
+    @Test
     void listsEveryItemThatIsNotAcceptedInOrder() {
         client.post("/v1/clicks", click("c1"));
         String body = String.join(

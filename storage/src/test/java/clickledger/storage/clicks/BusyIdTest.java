@@ -10,6 +10,8 @@ import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.explain.LookUpVerdicts;
+import clickledger.core.io.Header;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.util.List;
@@ -50,6 +52,59 @@ class BusyIdTest {
         assertThat(listed().voids().tellsRepeats()).isFalse();
         voidAndRetract(253, 1);
         assertThat(listed().voids().tellsRepeats()).isTrue();
+    }
+
+    /** Under format 2 its key is shed, as release 0.3.0 does, so the leader has to log it back. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void aVoidThatWaitsPastTheListTakesItsBackfilledClick(int formatVersion) {
+        shard.formatVersion = formatVersion;
+        voidPastTheList();
+        shard.formatVersion = Math.max(3, formatVersion);
+
+        assertThat(shard.store(backfilled(17))).containsExactly(ACCEPTED);
+
+        assertThat(shard.netClicks()).isZero();
+        assertThat(shard.log.stream().filter(entry -> Header.read(entry, 0).id().equals("click.log.histories")))
+                .hasSize(formatVersion == 2 ? 1 : 0);
+        shard.rebuild();
+        assertThat(listed().voids().standing()).isOne();
+    }
+
+    @Test
+    void unlessItWasRetractedMeanwhile() {
+        shard.formatVersion = 2;
+        voidPastTheList();
+        shard.store(retractionOf("farm-17", "c"));
+        shard.store(voidOf("other", "c", START_MS - 30 * DAY_MS));
+        shard.formatVersion = 4;
+
+        shard.store(backfilled(17));
+
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    /** The void for advertiser 17 is the 211th, and has waited for over a day when the next comes. */
+    private void voidPastTheList() {
+        for (int turn = 0; turn < 3; turn++) {
+            voidFor("turn" + turn, IntStream.range(1000, 1070));
+            moveToDay(2 * turn + 2);
+        }
+        voidFor("farm", IntStream.of(17));
+        moveToDay(8);
+        voidFor("another", IntStream.of(1000));
+        moveToDay(9);
+    }
+
+    private void voidFor(String name, IntStream advertisers) {
+        shard.store(advertisers
+                .mapToObj(id ->
+                        new Verdict(name + "-" + id, "c", Verdict.Action.VOID, null, null, "test", (long) id, null, 2))
+                .toArray(Verdict[]::new));
+    }
+
+    private static Attempt backfilled(long advertiserId) {
+        return new Attempt("c", advertiserId, 1, START_MS + 6 * DAY_MS, 5, null, "outage");
     }
 
     private void leaveOutARepeatOnDay180() {

@@ -7,10 +7,14 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ItemStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A click shard loses runs of verdict histories that no other replica has. The property test loses random ones. */
 class LostHistoriesTest {
@@ -32,6 +36,27 @@ class LostHistoriesTest {
         assertThat(shard.store(voidOf("v", "unknown", null), retractionOf("v", "c")))
                 .containsExactly(ItemStatus.UNMATCHED, ItemStatus.ACCEPTED);
         assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aRetractionThatMayHaveMissedIsNotToldThatItHas(int formatVersion) {
+        shard.formatVersion = formatVersion;
+        shard.store(click("c", START_MS));
+        shard.store(voidOf("v", "c", null));
+        moveTo(START_MS + DAY_MS);
+        assertThat(shard.loseHistories(_ -> true)).isNotEmpty();
+        StoreVerdicts ifFound = new StoreVerdicts(List.of(retractionOf("v", "c")), List.of(0));
+
+        for (int tries = 0; tries < 2; tries++) {
+            Stored answer = shard.call(ifFound);
+            assertThat(answer.status(0)).isEqualTo(ItemStatus.UNMATCHED);
+            assertThat(answer.mayHaveMissed(0)).isEqualTo(formatVersion == 4);
+        }
+
+        assertThat(shard.netClicks()).isZero();
+        assertThat(shard.store(retractionOf("v", "c"))).containsExactly(ItemStatus.ACCEPTED);
+        assertThat(shard.call(ifFound).status(0)).isEqualTo(ItemStatus.DUPLICATE);
     }
 
     @Test

@@ -862,6 +862,10 @@ class RuleLifeTest {
         int today = shard.spec().calendar().periodOf(START_MS);
 
         assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
+                .as("yesterday's click came after that day's cut")
+                .containsExactly(new RuleRequests.PeriodShare(today, 4, BigInteger.valueOf(20), 2));
+        shard.formatVersion = 3;
+        assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
                 .containsExactly(
                         new RuleRequests.PeriodShare(today - 1, 1, BigInteger.valueOf(5), 0),
                         new RuleRequests.PeriodShare(today, 3, BigInteger.valueOf(15), 2));
@@ -957,7 +961,7 @@ class RuleLifeTest {
                         IntStream.of(sum.buckets())
                                 .flatMap(bucket -> IntStream.range(bucket, bucket + 2 / clicksEach))
                                 .mapToObj(ad ->
-                                        new Search.ClickSum(new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0))
+                                        new Search.ClickSum(new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0, 0))
                                 .toList(),
                         sum.endPosition()));
             default -> null;

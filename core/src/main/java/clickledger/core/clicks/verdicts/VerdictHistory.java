@@ -175,14 +175,16 @@ public final class VerdictHistory {
     }
 
     /** Forgets what no rule or reader can ask for any more, and gives up the keys that are to be stored apart. */
-    Map<UUID, VerdictKey> shedKeys(long stampMs) {
+    Map<UUID, VerdictKey> shedKeys(long stampMs, Upkeep upkeep) {
         forget(stampMs);
         if (keys.size() <= MAX_IDLE_KEYS) {
             return Map.of();
         }
         Map<UUID, VerdictKey> shed = new LinkedHashMap<>();
         keys.entrySet().stream()
-                .filter(entry -> !waitsHere(entry.getValue(), stampMs))
+                .filter(entry -> upkeep == Upkeep.OF_FORMAT_2
+                        ? !entry.getValue().isWaitingAt(stampMs)
+                        : !waitsHere(entry.getValue(), stampMs))
                 .skip(MAX_IDLE_KEYS)
                 .forEachOrdered(entry -> shed.put(entry.getKey(), entry.getValue()));
         if (keys.keySet().removeAll(shed.keySet())) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
@@ -18,12 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -95,11 +98,19 @@ public final class Verdicts {
             return keyOf(retraction).holdsRetractionAt(stampMs);
         }
 
-        /** Whether a retraction that was to be stored only with its void has come before and was not stored, or may have. */
+        /** Whether a retraction that was to be stored only with its void has come before and was not stored. */
         public boolean hasMissed(Verdict retraction) {
-            return misses.contains(missName(retraction))
-                    || hasMissedAfter(retraction, Long.MIN_VALUE)
-                    || isNotedAfter(LOST_MISSES, Long.MIN_VALUE);
+            return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE);
+        }
+
+        /** Whether the note of such a miss may be lost. */
+        public boolean mayHaveMissed(Verdict retraction) {
+            return isNotedAfter(LOST_MISSES, Long.MIN_VALUE) || isNotedAfter(doubtName(retraction), Long.MIN_VALUE);
+        }
+
+        /** Keeps that doubt for as long as the retraction is repeated, as its miss would be kept. */
+        public void assumeDoubt(Verdict retraction) {
+            misses.add(doubtName(retraction));
         }
 
         /** Whether such a miss with the verdict's key was noted with a later stamp. */
@@ -179,6 +190,37 @@ public final class Verdicts {
     public @Nullable Charge voidClick(Verdict verdict, long stampMs) {
         VerdictKey key = key(open(verdict.clickId(), stampMs).history, verdict, stampMs);
         return key.state == VerdictKey.State.STANDING ? key.click : null;
+    }
+
+    /** The position from which the id may have voids that wait for a backfill, and that {@link Upkeep#OF_FORMAT_2} put out of reach. */
+    public OptionalLong strayVoidsFrom(String clickId, long stampMs) {
+        long sinceMs = stampMs - ClickRules.BACKFILL_WAIT_MS;
+        if (!store.mayBePutSince(clickId, sinceMs)) {
+            return OptionalLong.empty();
+        }
+        VerdictHistory history = load(clickId, stampMs);
+        return history.told.size() >= VerdictHistory.MAX_TOLD && history.shedMs >= sinceMs
+                ? OptionalLong.of(history.told.getLast().stored().position() + 1)
+                : OptionalLong.empty();
+    }
+
+    /** Tells on any thread whether a row is a void that waits for a backfill, and whose key was once shed. */
+    public Predicate<VerdictRow> shedWaits(long stampMs) {
+        VerdictStore.Reader reader = store.reader();
+        return row -> {
+            String name = shedName(
+                    row.verdict().clickId(), VerdictKey.idOf(row.verdict().verdictId()));
+            return HistoryCodec.decode(reader.get(name), stampMs).keys.values().stream()
+                    .anyMatch(key -> key.voidPosition == row.position() && key.waitsForBackfillAt(stampMs));
+        };
+    }
+
+    /** The id's history with the keys of these verdicts brought back, or null if it has them all. It changes nothing. */
+    public @Nullable Rejudged withKeys(String clickId, List<Verdict> verdicts, long stampMs) {
+        VerdictHistory history = load(clickId, stampMs);
+        int keys = history.keys.size();
+        verdicts.forEach(verdict -> key(history, verdict, stampMs));
+        return history.keys.size() == keys ? null : new Rejudged(clickId, HistoryCodec.encode(history, stampMs), false);
     }
 
     /** Puts a history in place of the stored one. The ledger hears nothing, since each period's recount corrects it. */
@@ -367,7 +409,7 @@ public final class Verdicts {
             if (upkeep == Upkeep.OF_FORMAT_4 && id.history.isFull()) {
                 note(fullName(oldest.getKey()), stampMs);
             }
-            id.history.shedKeys(stampMs).forEach((keyId, key) -> {
+            id.history.shedKeys(stampMs, upkeep).forEach((keyId, key) -> {
                 VerdictHistory alone = new VerdictHistory();
                 alone.keys.put(keyId, key);
                 put(shedName(oldest.getKey(), keyId), alone, stampMs, NOT_WAITING, NOT_WAITING);
@@ -404,6 +446,10 @@ public final class Verdicts {
 
     private static String missName(Verdict retraction) {
         return nameApart("missed " + VerdictKey.idOf(retraction.verdictId()) + retraction.clickId());
+    }
+
+    private static String doubtName(Verdict retraction) {
+        return nameApart("may have " + missName(retraction));
     }
 
     private static String fullName(String clickId) {

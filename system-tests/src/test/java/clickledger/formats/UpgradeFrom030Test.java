@@ -1,4 +1,4 @@
-package clickledger.issues;
+package clickledger.formats;
 
 import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
@@ -10,7 +10,6 @@ import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Ports;
 import clickledger.support.Release;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,8 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of what 0.3.0 has stored and sealed, on a lone node that is upgraded from it. */
-class UpgradeIssuesTest {
+/** What 0.3.0 has stored and sealed, on a lone node that is upgraded from it. */
+class UpgradeFrom030Test {
     private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
     private static final Duration OVER_A_DAY = Duration.ofHours(25);
 
@@ -82,7 +81,6 @@ class UpgradeIssuesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the backfilled click is void")
     void thatVoidTakesABackfilledClick() {
         List<Map<String, Object>> backlog = List.of(click("unknown", 17, 1, clicked, 1));
         eventually()
