@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
-import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -70,9 +69,5 @@ class SendingIssuesTest {
 
     private static Api.Answer answered(Callable<Api.Answer> request) {
         return eventually().until(request, answer -> answer.status() != 429 && answer.status() != 503);
-    }
-
-    private static Command run(String... words) {
-        return Command.run(cluster.local().directory(), words);
     }
 }
