@@ -1,4 +1,4 @@
-# `status` doesn't name the lost files that keep a shard from starting (open)
+# `status` didn't name the lost files that kept a shard from starting
 
 **Found by** the independent check of the disks and the operator's tools, while it followed the runbook for `FileDamaged`.
 
@@ -10,11 +10,11 @@
 The replicas start again every 3 s, and the runbook for `ReplicaFailing` calls that a bug to report. Once the archive file was put back from the backup on one node, the shard served within seconds.
 With only the locator damaged, it was rebuilt.
 
-**Cause.** `RaftHost.hostReport` takes damaged files only from keepers that are running. A replica that can't open its id index stops at once, so the files that matter most are left out.
-`IndexRestorer.replay` also drops the error that names the archive file, so the replica's failure names only the locator.
+**Cause.** `RaftHost.hostReport` took damaged files only from keepers that were running. A replica that can't open its id index stops at once, so the files that mattered most were left out.
 
-**Suggested fix,** not tried. Report each keeper's lost files from its last `Preparation`, running or not. Let a rebuild that fails add the file that it needed.
+**Fix.** It takes them from every keeper. A stopped replica's are those that its last start or run could not get.
 
-**Test.** `known-issues/operator/status_hides_files_that_stop_a_shard.py`, in the resources of the system tests.
+**A wrong guess.** We thought that `IndexRestorer` must also pass on the name of the archive file. It needn't: a second start after damage reads all recent files through, and so finds it.
 
-**Expected to fail:** `RestoreIssuesTest.theStatusNamesTheLostFilesThatKeepAShardFromStarting`.
+**Test.** `AbsentFilesTest.everyNodeKeepsNamingTheLostFileThatKeepsItsReplicaFromStarting`, which fails without the fix. The finder's script passed on real nodes, and so did the system test that was
+expected to fail. Both are deleted, since that test's limit of 20 s suited only a failure.

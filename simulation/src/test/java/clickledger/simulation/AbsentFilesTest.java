@@ -85,6 +85,26 @@ class AbsentFilesTest {
     }
 
     @Test
+    void everyNodeKeepsNamingTheLostFileThatKeepsItsReplicaFromStarting() {
+        readsAtOpening = true;
+        String lost = COLD.getLast();
+        for (Node node : world.nodes()) {
+            node.crash();
+            node.dataDisk().flipBit(lost);
+        }
+        world.nodes().forEach(Node::start);
+
+        await(() -> world.nodes().stream().allMatch(node -> node.report().replicaFailures() > 1));
+
+        for (int look = 0; look < 20; look++) {
+            assertThat(world.nodes())
+                    .allSatisfy(node ->
+                            assertThat(node.report().damagedFiles()).containsExactly(lost.replace("/files", "")));
+            scheduler.runFor(500);
+        }
+    }
+
+    @Test
     void aStartThatRepairsARecentFileLooksAtOnlyEightOldDays() throws IOException {
         List<String> unsampled = IntStream.range(0, 36)
                 .filter(day -> day % 5 != 0)

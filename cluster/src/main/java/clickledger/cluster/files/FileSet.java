@@ -81,7 +81,7 @@ public final class FileSet {
         return folder;
     }
 
-    /** Of a running replica. For any thread. */
+    /** A stopped replica's is as its last start or run left it. For any thread. */
     public Status status() {
         return status;
     }

@@ -22,8 +22,10 @@ final class Incidents {
         coldDiskHangs = hangs;
     }
 
+    /** A replica that isn't running may be down for the very files that it lacks. */
     synchronized HostReport report(
             DiskSpace space,
+            List<FileSet> all,
             List<FileSet> running,
             boolean clockAgrees,
             List<HostReport.Mended> mends,
@@ -37,7 +39,7 @@ final class Incidents {
                 clockAgrees,
                 replicaFailures,
                 repairedFiles,
-                running.stream()
+                all.stream()
                         .flatMap(files -> files.status().lacking().stream()
                                 .map(name -> files.folder().shard() + "/" + name))
                         .sorted()

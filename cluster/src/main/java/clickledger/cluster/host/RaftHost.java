@@ -318,6 +318,7 @@ public final class RaftHost implements ReplicaHost {
         return services.incidents()
                 .report(
                         services.space(),
+                        keepers.values().stream().map(ReplicaKeeper::files).toList(),
                         keepers.values().stream()
                                 .filter(ReplicaKeeper::isRunning)
                                 .map(ReplicaKeeper::files)
