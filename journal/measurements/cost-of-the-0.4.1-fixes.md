@@ -59,6 +59,21 @@ The fix's median CPU, 14.13 µs against 13.24, is 7% higher and just above the p
 as the host measured it, was level: medians of 200 s against 202 s. The median p50 is 0.08 ms above the parent's range, and the median p99 within it.
 The p99 of reads was higher in every run of the fix than in any of the parent, with medians of 9.78 ms against 8.45. The runs of one commit differ by more than that in the tables above.
 
+## Storing backfilled rows under a notice: 960c49a9 against its parent, 0578bcf1
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 10543 | 13.90 | 5.95 | 12.42 | 16.86 | 10.34 |
+| fix | 4590 | 16.65 | 6.38 | 14.31 | 24.69 | 10.82 |
+| parent | 4484 | 13.66 | 5.81 | 11.86 | 16.06 | 9.02 |
+| fix | 25020 | 15.14 | 6.05 | 13.63 | 19.07 | 9.21 |
+| parent | 30386 | 13.77 | 5.79 | 12.78 | 18.98 | 10.00 |
+| fix | 26563 | 14.23 | 5.99 | 12.38 | 16.45 | 10.96 |
+
+Every run of the fix took more CPU and had a higher p50 than any run of the parent. The medians are 15.14 µs against 13.77, which is 10% more,
+and p99s of 13.63 ms against 12.42, with ranges that overlap. It may be chance: three runs of each fall in that order one time in twenty,
+and the fix's own runs differ by 2.4 µs. The CPU time of whole runs was level, with medians of 216 s against 215 s.
+
 ## Not timed
 
 A comparison takes about eight minutes, and time ran out before these:
