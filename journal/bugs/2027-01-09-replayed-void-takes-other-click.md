@@ -1,10 +1,10 @@
-# A void that is replayed in a gap takes the other click of a reused id (open)
+# A void that was replayed in a gap took the other click of a reused id
 
 **Found by** the independent check of the fixes for voids, rules and senders, made by a model.
 
 **Promise broken.** A recovery that follows the manual bills each click as the old cluster did (`docs/backup.md`, "The gap").
 
-**How it shows.** An id has a click of advertiser 17, 20 h before the snapshot, and a new click of advertiser 18, 6 h after it. A fraud job voids the id once, with no `event_time`.
+**How it showed.** An id has a click of advertiser 17, 20 h before the snapshot, and a new click of advertiser 18, 6 h after it. A fraud job voids the id once, with no `event_time`.
 The snapshot is restored 14 h after it was taken, and the gap is replayed in the manual's steps. The void is answered `accepted` both times, and the wrong advertiser is billed.
 
 | the void first came | and took the click of | in the replay it comes | and takes that of |
@@ -14,12 +14,14 @@ The snapshot is restored 14 h after it was taken, and the gap is replayed in the
 
 If the second click has an id of its own, both cases bill as the old cluster did.
 
-**Cause.** It is the rest of [the void that lost its click](2027-01-09-step-loses-replayed-void.md). `GapVoids` and `Leader.requireNoBlindWait` look only at voids that find no click.
-One that finds a click is stored, though its lost first stamp may have named another.
+**Cause.** It is the rest of [the void that lost its click](2027-01-09-step-loses-replayed-void.md). `GapVoids` and `Leader.requireNoBlindWait` looked only at voids that find no click.
+One that found a click was stored, though its lost first stamp may have named another.
 
-**Suggested fix,** not tried. For the first case, reject a void as `ambiguous` also if it found a click, and its id had another within reach since the snapshot.
-In the second, the other click is not there yet. So only `retry` would help, for every void with no time whose click could be followed by a new one before the time has caught up.
+**Fix.** One rule covers both cases and the first bug. While the gap is open, a new void with no time is rejected as `ambiguous` if its id has a valid attempt that was within reach at the snapshot, and is
+out of reach by the machines' clocks. Two clicks of an id are over a horizon apart, so without such an attempt only one can be meant. `retry` was the other choice for the second case,
+but once the time had caught up the void would be rejected anyway. The rule also made the check for a step during the lookup needless.
 
-**Script.** `system-tests/src/test/resources/known-issues/operator/replayed_void_takes_other_click.py`, with `--after` for the second case.
+**Cost.** It rejects voids that would have been right. If the snapshot is 14 h old, that is any with no time whose click was over 10 h old at the snapshot. Past 24 h it is most of them.
 
-**Test.** `GapVoidsTest.soIsOneWhoseIdHasHadAnotherClickSince`, for the first case.
+**Tests.** `GapVoidsTest.soIsOneWhoseIdHasHadAnotherClickSince` and `orMayHaveOneBeforeTheTimeHasCaughtUp`, which failed without the fix. The check's script passes in both cases, once its sender
+gives the time of the click that it had meant, and is deleted.

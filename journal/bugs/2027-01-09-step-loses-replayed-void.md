@@ -16,10 +16,12 @@ didn't give, which makes its own repeat a `conflict`.
 
 **Fix.** Until the gap is accepted, `GapVoids` searches for each void that has neither a time nor a click. If its id has a valid attempt that was within reach at some time since the snapshot, the void is
 rejected as `ambiguous` and not stored, so the same `verdict_id` works with the click's `event_time`. That is answered at once, also while the time lags, so it no longer holds up what is behind it.
-A void with no time gets `retry` between a step and the shard's next stamp. The status is an old one, so no format changes, and the fix holds before an upgrade is finished.
+The status is an old one, so no format changes, and the fix holds before an upgrade is finished.
 
-**Cost.** While a gap is open, such voids read the index. A node asks at each start whether the gap is accepted, and until it hears, it rejects a void that would have waited in vain.
+That first fix left out the voids that do find a click, which was [a further bug](2027-01-09-replayed-void-takes-other-click.md).
 
-**What remains.** A step that falls between a void's lookup and its entry, and is under an hour, is not noticed. A sender that repeats a void after the gap is accepted gets `pending`.
+**Cost.** While a gap is open, such voids read the index. A node asks at each start whether the gap is accepted, and until it hears, it rejects a void with no time whose id has an attempt of over a day ago.
+
+**What remains.** A sender that repeats a void after the gap is accepted gets `pending`.
 
 **Tests.** `GapVoidsTest`, and `WriteAnswerTest` for the words. The check's script dropped any item that got 200. With a sender that adds the time when it is told to, it passes with and without its trigger, and is deleted.

@@ -6,7 +6,6 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
@@ -16,12 +15,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Finds the voids that a restore has cost their click. A void with no time reaches back a horizon from its stamp, and one that is
- * sent again in the gap gets a later stamp than its first, which is lost. Nothing tells whether it took a click that has passed
- * out of reach since the snapshot. So it may neither take that click, nor be confirmed without it.
+ * Finds the voids whose click a restore has put in doubt. A void with no time reaches back a horizon from its stamp, and its first
+ * stamp, somewhere between the snapshot and now, is lost. If an attempt of its id has passed out of reach in that time, the void may
+ * have taken that click, or none, or a later one with the same id. So it may neither take a click, nor be confirmed without one.
  */
 final class GapVoids {
     private static final FairQueue.Limits READS = new FairQueue.Limits(2, 1, Integer.MAX_VALUE, Long.MAX_VALUE);
@@ -36,22 +34,19 @@ final class GapVoids {
         readTurns = new FairQueue(context.loop(), READS);
     }
 
-    /** The click ids for which a void needs its event time, among those of the voids that have neither that nor a click. */
-    CompletableFuture<Set<String>> idsOutOfReach(List<Verdict> verdicts, VoidLookups.Result found) {
+    /** The click ids for which a void needs its event time, among those of the voids that have none. */
+    CompletableFuture<Set<String>> idsOutOfReach(List<Verdict> verdicts, long stampMs) {
         OptionalLong gapFromMs = context.openGapFromMs();
         if (gapFromMs.isEmpty() || verdicts.stream().noneMatch(GapVoids::isUntimedVoid)) {
             return CompletableFuture.completedFuture(Set.of());
         }
-        requireNoLeapSince(found.stampMs());
-        List<AnyAttempt> seekers = IntStream.range(0, verdicts.size())
-                .filter(place -> found.isBlind(verdicts.get(place), place))
-                .mapToObj(place -> verdicts.get(place).clickId())
+        long toMs = worldMs(stampMs) - HORIZON_MS;
+        List<AnyAttempt> seekers = verdicts.stream()
+                .filter(GapVoids::isUntimedVoid)
+                .map(Verdict::clickId)
                 .distinct()
-                .map(id -> new AnyAttempt(id, gapFromMs.getAsLong() - HORIZON_MS, found.stampMs() - HORIZON_MS))
+                .map(id -> new AnyAttempt(id, gapFromMs.getAsLong() - HORIZON_MS, toMs))
                 .toList();
-        if (seekers.isEmpty()) {
-            return CompletableFuture.completedFuture(Set.of());
-        }
         return readTurns.run(verdicts.getFirst().author(), () -> seek(seekers));
     }
 
@@ -77,12 +72,14 @@ final class GapVoids {
         return verdict.action() == Verdict.Action.VOID && verdict.eventTimeMs() == null;
     }
 
-    /** A click that was found before the leap may be out of reach at the stamp that the void would get. */
-    private void requireNoLeapSince(long stampMs) {
-        if (!context.spec().manualClock()
-                && context.trustedNowMs().orElse(stampMs) - stampMs > ClickRules.MAX_AHEAD_MS) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "the cluster time has just leapt; send it again");
+    /** The latest that the void's first stamp can be, and also its next, whatever steps the cluster time takes meanwhile. */
+    private long worldMs(long stampMs) {
+        if (context.spec().manualClock()) {
+            return stampMs;
         }
+        // The lag first, so that a step between the two reads can only make it later.
+        long lagMs = context.clockLagMs();
+        return Math.max(stampMs, context.trustedNowMs().orElse(stampMs)) + lagMs;
     }
 
     /** It is done at the first valid one. */

@@ -343,7 +343,7 @@ final class Leader {
                         .exceptionally(failure -> {
                             throw refusalOfSearch(failure, request.verdicts().size());
                         })
-                        .thenCompose(found -> gapVoids.idsOutOfReach(request.verdicts(), found)
+                        .thenCompose(found -> gapVoids.idsOutOfReach(request.verdicts(), found.stampMs())
                                 .thenCompose(outOfReach -> {
                                     requireNoBlindWait(request, found, outOfReach);
                                     CompletableFuture<Stored> stored =

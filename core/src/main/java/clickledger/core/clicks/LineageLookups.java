@@ -38,7 +38,7 @@ final class LineageLookups {
             SharedSearches.Asker asker, List<LineageSearch.Target> targets) {
         List<SharedSearches.Question<LineageSearch.Target>> questions = targets.stream()
                 .map(target ->
-                        new SharedSearches.Question<>(target, target.question().clickId(), target))
+                        new SharedSearches.Question<>(target, target.question().clickId(), target, machine.stampMs()))
                 .toList();
         return searches.find(asker, questions).thenApply(answers -> {
             Map<Lineage.Question, LineageRead> reads = new LinkedHashMap<>();

@@ -52,8 +52,13 @@ final class SharedSearches<T, A> {
 
     private static final int QUESTION_BYTES = 1024;
 
-    /** @param key equal for the questions that share an answer */
-    record Question<T>(Object key, String clickId, T target) {}
+    /**
+     * What a request asks.
+     *
+     * @param key equal for the questions that share an answer
+     * @param stampMs the shard's when the target was made, which may leave out what is stored later
+     */
+    record Question<T>(Object key, String clickId, T target, long stampMs) {}
 
     /** It covers all that was stored up to the stamp. */
     record Answer<A>(long stampMs, A found) {}
@@ -70,7 +75,6 @@ final class SharedSearches<T, A> {
     private final class Sought {
         final Question<T> question;
         final Line line;
-        final long beganStampMs = stampMs.getAsLong();
         final long beganMs = loop.elapsedMs();
         long askedMs;
         boolean wasSlow;
@@ -88,7 +92,7 @@ final class SharedSearches<T, A> {
         }
 
         boolean isFresh() {
-            return stampMs.getAsLong() - beganStampMs <= FRESH_MS;
+            return stampMs.getAsLong() - question.stampMs() <= FRESH_MS;
         }
 
         boolean isAbandoned() {
@@ -149,7 +153,7 @@ final class SharedSearches<T, A> {
                         one.failure = failure;
                         drop(one);
                     } else if (found.containsKey(one.question.target())) {
-                        one.answer = new Answer<>(one.beganStampMs, found.get(one.question.target()));
+                        one.answer = new Answer<>(one.question.stampMs(), found.get(one.question.target()));
                         one.wasSlow = loop.elapsedMs() - one.beganMs >= SLOW_MS;
                     }
                 }

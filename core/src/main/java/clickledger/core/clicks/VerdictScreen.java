@@ -64,7 +64,7 @@ final class VerdictScreen {
                                 : id.holdsRetraction(verdict))) {
                     statuses[place] =
                             (isRulesRetractedVoid(id, verdict) ? ItemStatus.RETRACTED : ItemStatus.DUPLICATE).code();
-                } else if (wouldWait && verdict.eventTimeMs() == null && outOfReach.contains(clickId)) {
+                } else if (GapVoids.isUntimedVoid(verdict) && outOfReach.contains(clickId) && !id.holdsKey(verdict)) {
                     statuses[place] = ItemStatus.AMBIGUOUS.code();
                 } else if (wouldWait && id.waitingVoids() >= ClickRules.MAX_WAITING_VOIDS) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();

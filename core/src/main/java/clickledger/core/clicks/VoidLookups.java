@@ -196,7 +196,7 @@ final class VoidLookups {
                             timeMs,
                             verdict.advertiserId(),
                             span == null ? null : span.click());
-                    questions.put(place, new Question<>(key, verdict.clickId(), target));
+                    questions.put(place, new Question<>(key, verdict.clickId(), target, nowMs));
                 }
             }
         }
@@ -255,7 +255,7 @@ final class VoidLookups {
                     .keySet()
                     .forEach(place -> candidates.set(place, next.next().found()));
             return new Result(
-                    answers.stream().mapToLong(Answer::stampMs).min().orElse(nowMs), candidates, filed, lineages);
+                    answers.stream().mapToLong(Answer::stampMs).reduce(nowMs, Math::min), candidates, filed, lineages);
         }
     }
 }

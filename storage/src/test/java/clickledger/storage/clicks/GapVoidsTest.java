@@ -8,11 +8,9 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.testkit.KnownIssue;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +62,6 @@ class GapVoidsTest {
 
     /** It may first have come at hour 51, and taken the click of hour 30. */
     @Test
-    @KnownIssue(failsWith = "a void that may mean either click")
     void soIsOneWhoseIdHasHadAnotherClickSince() {
         clickAt(56, "old");
         moveTo(62);
@@ -72,6 +69,15 @@ class GapVoidsTest {
         assertThat(shard.store(voidOf("v", "old", null)))
                 .as("a void that may mean either click")
                 .containsExactly(AMBIGUOUS);
+    }
+
+    /** It may first have come at hour 57, and taken a click of hour 56 that has yet to be sent again. */
+    @Test
+    void orMayHaveOneBeforeTheTimeHasCaughtUp() {
+        shard.clockLagMs = 14 * HOUR_MS;
+
+        assertThat(shard.store(voidOf("v", "old", null), voidOf("v", "recent", null), voidOf("v", "voided", null)))
+                .containsExactly(AMBIGUOUS, ACCEPTED, DUPLICATE);
     }
 
     @Test
@@ -87,8 +93,6 @@ class GapVoidsTest {
         moveTo(54);
         shard.wallClockMs = OptionalLong.of(hour(55));
 
-        assertThatThrownBy(() -> shard.store(voidOf("v", "old", null))).hasMessageContaining("has just leapt");
-        shard.settle();
         assertThat(shard.store(voidOf("v", "old", null))).containsExactly(AMBIGUOUS);
     }
 

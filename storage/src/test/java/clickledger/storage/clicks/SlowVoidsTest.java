@@ -250,6 +250,22 @@ class SlowVoidsTest {
         assertThat(shard.store(ofFirst, ofSecond, ofNeither)).containsExactly(ACCEPTED, ACCEPTED, PENDING);
     }
 
+    /** After any backfill, a void's lookup leaves the loop between its first look at the index and its search. */
+    @Test
+    void aVoidFindsADuplicateThatWasStoredBeforeItsSearchBegan() {
+        shard.store(new Attempt("backfilled", 1, 1, START_MS, 5, null, "outage"));
+        shard.loop().holdBackground(true);
+        CompletableFuture<Stored> answer =
+                shard.send(new StoreVerdicts(List.of(voidOf("ann", "v", "new", NOW_MS + DAY_MS / 2, 1))));
+        shard.loop().run(10);
+
+        shard.store(attempt("new", 1, NOW_MS - DAY_MS), attempt("new", 1, NOW_MS));
+        shard.advanceTo(NOW_MS + 1);
+        shard.loop().holdBackground(false);
+
+        assertThat(statuses(shard.await(answer))).containsExactly(ACCEPTED);
+    }
+
     private void repeatId(long atMs) {
         shard.advanceTo(atMs);
         for (int segment = 0; segment < SEGMENTS; segment++) {
