@@ -18,4 +18,5 @@ which nodes of 0.4.0 give too. A short timeout for every turn was not built: a b
 
 **Cost.** While the time lags, a task reads and sends its waiting records more often than twice a second. A task with hundreds of waiting partitions may still need over a minute for a round; that was not run.
 
-**Tests.** `ClickLedgerSinkTaskTest.aPartitionThatWaitsForTheClusterTimeGivesUpItsTurnAfterOneTry`, which counts tries where the check's test timed them, and `EarlyClickTest`. The check's script passes on a real broker.
+**Tests.** `ClickLedgerSinkTaskTest.aPartitionThatWaitsForTheClusterTimeGivesUpItsTurnAfterOneTry`, which counts tries where the check's test timed them, and `EarlyClickTest`. The check's script passed on a real broker, in its one run.
+The run of its control failed in the set-up, where the script's producer hung.

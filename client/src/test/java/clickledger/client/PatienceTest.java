@@ -68,6 +68,7 @@ class PatienceTest {
     /** Neither node is ready, so nothing but its silence tells against the one that is asked first. */
     @Test
     @Tag("slow")
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aRepeatableWriteLeavesAPausedNode() throws IOException {
         CompletableFuture<Answer> resumed = new CompletableFuture<>();
         AtomicBoolean isFirst = new AtomicBoolean(true);
