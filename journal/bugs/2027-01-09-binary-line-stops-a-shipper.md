@@ -1,4 +1,4 @@
-# A binary line at the start of a batch stops a shipper for good (open)
+# A binary line at the start of a batch stopped a shipper for good
 
 **Found by** the independent check of the fixes for voids, rules and senders, made by a model.
 
@@ -10,9 +10,6 @@ A first line that begins as gzip does gets 400 too. In the middle or at the end 
 
 **Cause.** It is the rest of K130. `BatchParser.requireUtf8` judges the whole body by its first two bytes, whatever `on_rejected` says.
 
-**Suggested fix,** not tried. With `continue`, refuse the body only if none of its lines is a sound item. To drop the check would have a shipper with a wrong `Content-Encoding` lose all its clicks.
-A batch that is only this line would still be stuck, unless it is told from a real body in UTF-16 or gzip by decoding it.
+**Fix.** With `on_rejected=continue`, such a start of a body of lines is one bad line. A shipper that sends all its bodies in gzip without saying so now gets 200 with every line rejected, as for any other wrong format, and `ClicksRejected` tells of it.
 
-**Script.** `system-tests/src/test/resources/known-issues/operator/shipper_stuck_on_binary_line.py`.
-
-**Test.** `ShippedLinesTest`.
+**Test.** `BinaryLineTest`. The check's script passes with the real syslog-ng.

@@ -28,6 +28,9 @@ final class ApiCall extends Retried<Response> {
     private static final Pattern DASHBOARD_PATH =
             Pattern.compile("/v1/advertisers/[0-9]+/(ads|(ads/[0-9]+/)?counts)\\?");
 
+    /** A leader goes on with these after their caller has left, so a repeat would compete with its own first try. */
+    private static final Pattern LONG_SEARCH_PATH = Pattern.compile("/v1/(rules|clicks/lookup|verdicts/lookup)");
+
     private final ApiRequest request;
     private final Duration outageTimeout;
     private final long startNs = System.nanoTime();
@@ -54,13 +57,19 @@ final class ApiCall extends Retried<Response> {
 
     @Override
     CompletableFuture<Response> nextTry(Duration patience) {
-        boolean isBrief =
-                request.repeatable() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
+        boolean isBrief = request.repeatable()
+                && !isLongSearch()
+                && !metSilence
+                && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
         Duration silence = isBrief || patience.compareTo(FIRST_SILENCE) < 0 ? FIRST_SILENCE : patience;
         ApiRequest next = silence.compareTo(request.timeout()) < 0 ? request.withTimeout(silence) : request;
         return request.isRead() && DASHBOARD_PATH.matcher(request.path()).lookingAt()
                 ? nodes.sendHedged(next, nextWay(), patience)
                 : nodes.send(next, nextWay(), patience);
+    }
+
+    private boolean isLongSearch() {
+        return !request.isRead() && LONG_SEARCH_PATH.matcher(request.path()).lookingAt();
     }
 
     /** An advertiser's figures are the same from every node. Other answers may be the node's own. */

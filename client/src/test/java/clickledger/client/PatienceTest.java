@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
@@ -83,6 +84,20 @@ class PatienceTest {
             assertThat(client.postRepeatable("/v1/clock/confirm", Map.of())).isEmpty();
         } finally {
             resumed.complete(LATE);
+        }
+    }
+
+    /** It outlasts the 20 s after which other first tries end. */
+    @Test
+    @Tag("slow")
+    void aLongPreviewIsNotBegunAgain() throws IOException {
+        CompletableFuture<Answer> done =
+                new CompletableFuture<Answer>().completeOnTimeout(new Answer(200, "{}"), 23, TimeUnit.SECONDS);
+        try (StubNode node = new StubNode(_ -> done.join());
+                ClickLedgerClient client = to(node.url()).open()) {
+            client.postRepeatable("/v1/rules/preview", Map.of());
+
+            assertThat(node.received).hasSize(1);
         }
     }
 

@@ -59,7 +59,10 @@ final class BatchParser {
     }
 
     static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
-        requireUtf8(body);
+        // In a log, such a start may be only one bad line.
+        if (format != BodyFormat.NDJSON || !batch.takesAnyInvalid()) {
+            requireUtf8(body);
+        }
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
             case JSON -> parser.parseJson();

@@ -48,6 +48,10 @@ final class ParsedBatch<P extends ItemGroup> {
         takesAnyInvalid = true;
     }
 
+    boolean takesAnyInvalid() {
+        return takesAnyInvalid;
+    }
+
     ItemReader<P> reader() {
         return reader;
     }
