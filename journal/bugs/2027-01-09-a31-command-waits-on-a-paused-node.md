@@ -9,7 +9,6 @@ A31. **Found by** the independent review of what 0.4.0 admits, which a model mad
 **Fix.** It does so for every request that is safe to repeat. That would not have helped the command that showed it, `nodes trust`, which has 15 s and sends its word once. It now tries up to three times after silence, with the same run.
 Making the word repeatable was tried first, and failed `NodesCommandTest`: a word for a node that is down must not wait for its return.
 
-**The first fix broke long previews,** as the independent check of the fixes for voids found. A preview that 0.4.0's command got in 92 s failed: the leader went on with the dropped try, and the repeat shared its turns with it.
-Requests about rules and lookups now keep their whole time. They need a quorum, and with one the client tells a paused node by its health check.
+The shorter first try [broke long previews](2027-01-09-long-preview-competes-with-itself.md), so requests about rules and lookups keep their whole time.
 
-**Tests.** `PatienceTest.aRepeatableWriteLeavesAPausedNode`, `aLongPreviewIsNotBegunAgain` and `NodesCommandTest.aWordThatMeetsSilenceIsRepeatedForTheSameRun`, against stubs.
+**Tests.** `PatienceTest.aRepeatableWriteLeavesAPausedNode` and `NodesCommandTest.aWordThatMeetsSilenceIsRepeatedForTheSameRun`, against stubs.

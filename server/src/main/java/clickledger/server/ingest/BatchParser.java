@@ -4,6 +4,8 @@ import clickledger.server.http.Bytes;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -38,6 +40,9 @@ final class BatchParser {
     private static final int MAX_MESSAGE_CHARS = 120;
     private static final int GZIP_MAGIC = 0x1F8B;
 
+    /** In hex: a brace in either UTF-16, and deflated gzip. */
+    private static final List<String> ENCODED_STARTS = List.of("fffe7b00", "feff007b", "1f8b08");
+
     private final byte[] body;
     private final int start;
     private final int end;
@@ -59,14 +64,18 @@ final class BatchParser {
     }
 
     static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
-        // In a log, such a start may be only one bad line.
-        if (format != BodyFormat.NDJSON || !batch.takesAnyInvalid()) {
+        // In a log, the start of another encoding may be only one bad line.
+        boolean isLog = format == BodyFormat.NDJSON && batch.takesAnyInvalid();
+        if (!isLog) {
             requireUtf8(body);
         }
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
             case JSON -> parser.parseJson();
             case NDJSON -> parser.parseLines();
+        }
+        if (isLog && batch.parts().isEmpty() && startsAsEncodedItems(body)) {
+            requireUtf8(body);
         }
     }
 
@@ -169,6 +178,12 @@ final class BatchParser {
             field = level.hasCurrentName() ? level.currentName() : field;
         }
         return field;
+    }
+
+    /** To take a whole body in the wrong encoding for bad lines would lose all of a shipper's clicks. */
+    private static boolean startsAsEncodedItems(Bytes body) {
+        String start = HexFormat.of().formatHex(body.array(), 0, Math.min(body.length(), Integer.BYTES));
+        return ENCODED_STARTS.stream().anyMatch(start::startsWith);
     }
 
     /** Names the two mistakes that would otherwise show as a strange character. */

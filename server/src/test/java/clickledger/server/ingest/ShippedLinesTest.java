@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.model.Attempt;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient.Answer;
-import clickledger.testkit.KnownIssue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +18,6 @@ class ShippedLinesTest {
     private final FakeCluster cluster = new FakeCluster();
 
     @Test
-    @KnownIssue(failsWith = "the body is UTF-16")
     void aBinaryFirstLineHoldsUpNoGoodOne() {
         byte[] body = (MARK_OF_UTF_16 + "a\0\n" + click("good") + "\n").getBytes(ISO_8859_1);
 
