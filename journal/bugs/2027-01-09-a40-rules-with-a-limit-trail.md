@@ -6,6 +6,8 @@ A40. **Found by** the independent review of what 0.4.0 admits, which a model mad
 
 **Cause.** The review did not trace it.
 
-**Suggested fix,** not tried. Measure both, and have the manual state them.
+The manual now states both. The failure is a stated limit, with a clear error.
+
+**Suggested fix,** not tried. Measure the delay, and trace it.
 
 **Test.** None yet.
