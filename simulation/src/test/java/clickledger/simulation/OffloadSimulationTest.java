@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -365,8 +366,12 @@ class OffloadSimulationTest {
     void aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded(String kind) throws IOException {
         script.age(30);
         String lost = firstFile(kind);
-        byte[] sound = script.world.node(1).dataDisk().peek(lost).clone();
-        lose(lost, script.world.nodes());
+        Map<String, byte[]> sound = new TreeMap<>();
+        // A manifest that is lost alone is made again.
+        for (String path : new TreeSet<>(List.of(lost, firstFile("attempts-")))) {
+            sound.put(path, script.world.node(1).dataDisk().peek(path).clone());
+            lose(path, script.world.nodes());
+        }
 
         script.offloadAll();
 
@@ -379,7 +384,9 @@ class OffloadSimulationTest {
         assertThat(script.state().stores()).hasSize(2);
 
         for (Node node : script.world.nodes()) {
-            node.dataDisk().replace(lost, sound);
+            for (Map.Entry<String, byte[]> file : sound.entrySet()) {
+                node.dataDisk().replace(file.getKey(), file.getValue());
+            }
         }
         script.newOffloader().scrub(1);
         assertThat(script.state().scrub().lost()).isEmpty();

@@ -15,7 +15,6 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.replica.ShardId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /** Backups and restores that have to go on without a file of a sealed day. */
 class LostOldFilesTest {
@@ -59,7 +57,6 @@ class LostOldFilesTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the state of the day after the restore")
     void aClusterThatIsRestoredWithoutARecentManifestSealsTheNextDay() throws IOException {
         String through;
         try (ManualCluster old = withOneClick()) {
@@ -72,26 +69,15 @@ class LostOldFilesTest {
         }
         deleteAll(folder.resolve("backups"), MANIFEST);
 
-        assertThat(restore("000001").out()).contains("without click-0/" + MANIFEST, CONSEQUENCE);
+        assertThat(restore("000001").out()).contains("makes click-0/" + MANIFEST + " again", CONSEQUENCE);
 
         Path directory = folder.resolve("new");
         try (ManualCluster restored = new ManualCluster(LocalCluster.open(directory), LATER)) {
             restored.store("/v1/clicks", List.of(click("new", 1, 1, LATER, 1000)));
-            eventually()
-                    .untilAsserted(() -> assertThat(
-                                    clickledger("status --dir", directory).out())
-                            .contains(MANIFEST, CONSEQUENCE));
             clickledger("gap --dir", directory, "--accept", through).succeeded();
             restored.setClock(LATER.plus(Duration.ofDays(1)));
 
-            JsonNode period = eventually()
-                    .until(
-                            () -> restored.node(1).get("/v1/periods/2027-01-08").json(),
-                            read -> read.path("state").asString().equals("sealed")
-                                    || read.toString().contains(MANIFEST));
-            assertThat(period.required("state").asString())
-                    .as("the state of the day after the restore")
-                    .isEqualTo("sealed");
+            restored.awaitSeal("2027-01-08");
         }
     }
 

@@ -6,6 +6,7 @@ import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
@@ -31,6 +32,12 @@ public record MiswritingArchive(ArchiveFormat real, BooleanSupplier errs) implem
     @Override
     public RowsDigest digest(FileStore store, ArchivedSegment segment) {
         return real.digest(store, segment);
+    }
+
+    @Override
+    public ArchivedSegment describe(
+            FileStore store, long number, @Nullable FileRef attempts, @Nullable FileRef verdicts) {
+        return real.describe(store, number, attempts, verdicts);
     }
 
     private record WrongRows(RawSegment right) implements RawSegment {

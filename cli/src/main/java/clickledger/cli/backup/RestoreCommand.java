@@ -117,8 +117,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 done.lostFiles().stream().filter(ArchiveNames::isOfADay).toList();
         if (!manifests.isEmpty()) {
             output.line(
-                    "Warning: without %s, the cluster takes clicks, but no period is sealed whose recount reaches back to such"
-                            + " a day, which may be 190 days later. Put a sound copy into SHARD/files of one node, and keep the backup.",
+                    "Warning: the cluster makes %s again from the archive files, if it has them all. While its status names a manifest,"
+                            + " no period is sealed whose recount reaches back to that day, which may be 190 days later."
+                            + " Then put a sound copy into SHARD/files of one node, and keep the backup.",
                     some(manifests));
         }
         if (!done.workingTokens().isEmpty()) {

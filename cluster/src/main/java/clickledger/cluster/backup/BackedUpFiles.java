@@ -174,14 +174,19 @@ record BackedUpFiles(BlobStore store, ShardId shard, ToLongFunction<FileRef> num
         }
     }
 
-    /** For when a snapshot is lost, and with it the list of its files. Nothing else lists the folder. */
+    /** For when a snapshot is lost, and with it the list of its files. */
     void allMayBecomeUnneeded() throws IOException {
-        mayBecomeUnneeded(store.list(shard.toString()).stream()
+        mayBecomeUnneeded(all());
+    }
+
+    /** It lists the folder, so it is only for when a list of files is lost. */
+    List<FileRef> all() throws IOException {
+        return store.list(shard.toString()).stream()
                 .map(OWN_NAME::matcher)
                 .filter(Matcher::matches)
                 .map(name -> new FileRef(
                         name.group(3), Long.parseLong(name.group(1)), HexFormat.fromHexDigits(name.group(2))))
-                .toList());
+                .toList();
     }
 
     /**

@@ -275,6 +275,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                             copy,
                             arrival);
                 }
+                copyAll(LostDays.filesOf(checkpoint, backedUp, store), atOnce, copy, arrival);
             }
             seeding.install(
                     shard, shard.equals(ShardId.CONTROL) ? controlState() : checkpoint.state(), checkpoint.files());

@@ -113,6 +113,11 @@ public final class OffloadedFiles {
         }
 
         @Override
+        public FileRef measure(String name) {
+            return local.measure(name);
+        }
+
+        @Override
         public boolean exists(String name) {
             return local.exists(name) || find(name).isPresent();
         }

@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.DayRebuild;
 import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.clicks.archive.SoundCopies;
 import clickledger.core.clicks.ids.IdIndex;
@@ -102,8 +103,9 @@ public final class ClickShard implements Replica {
         }
 
         @Override
-        public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+        public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> wanted) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
+            List<FileRef> lost = new DayRebuild(files, archive, saved.archive()).run(wanted);
             SoundCopies sound = new SoundCopies(files, archive, spec.calendar(), saved.archive(), lost);
             long uncheckedFromMs = DecisionChecks.uncheckedFromMs(
                     spec, saved.checks(), saved.machine().stampMs());

@@ -51,14 +51,36 @@ public interface FileStore {
 
     /** Whether the file has that checksum. It reads it through, and fails as {@link #read} does. */
     default boolean holds(FileRef file) {
+        return crc32c(file.name(), file.sizeBytes()) == file.crc32c();
+    }
+
+    /**
+     * For the rare file that nothing describes any more. It finds the end by halving, and reads the file through.
+     *
+     * @throws DamagedFileException if it can't be read to that end
+     */
+    default FileRef measure(String name) {
+        long sizeBytes = 0;
+        for (long step = 1L << 40; step > 0; step /= 2) {
+            try {
+                read(name, sizeBytes + step - 1, new byte[1], 0, 1);
+                sizeBytes += step;
+            } catch (DamagedFileException _) {
+                // It ends before that.
+            }
+        }
+        return new FileRef(name, sizeBytes, crc32c(name, sizeBytes));
+    }
+
+    private int crc32c(String name, long sizeBytes) {
         CRC32C crc = new CRC32C();
-        byte[] piece = new byte[(int) Math.min(file.sizeBytes(), 256 << 10)];
-        for (long at = 0; at < file.sizeBytes(); at += piece.length) {
-            int length = (int) Math.min(piece.length, file.sizeBytes() - at);
-            read(file.name(), at, piece, 0, length);
+        byte[] piece = new byte[(int) Math.min(sizeBytes, 256 << 10)];
+        for (long at = 0; at < sizeBytes; at += piece.length) {
+            int length = (int) Math.min(piece.length, sizeBytes - at);
+            read(name, at, piece, 0, length);
             crc.update(piece, 0, length);
         }
-        return (int) crc.getValue() == file.crc32c();
+        return (int) crc.getValue();
     }
 
     /** The names of the finished files, sorted. An old click shard has millions. */

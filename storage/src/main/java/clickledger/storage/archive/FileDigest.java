@@ -4,7 +4,9 @@ import static clickledger.storage.archive.ParquetLayout.GROUP_ROWS;
 import static clickledger.storage.archive.ParquetLayout.PAGE_ROWS;
 
 import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * file in order: a row group a column at a time, the positions first.
  */
 final class FileDigest {
+    record Found(ArchiveFile file, long digest, long firstPosition, long firstStampMs, long lastStampMs) {}
+
     private final long[] weights;
     private final long[] codes = new long[PAGE_ROWS];
     private long digest;
@@ -29,6 +33,35 @@ final class FileDigest {
             return 0;
         }
         HashedFile stored = new HashedFile(store, file.ref());
+        FileDigest sum = read(stored, file, schema, cache);
+        stored.check(stored.sha256().equals(file.sha256()), "it has another SHA-256 than its writer says");
+        // Copies and repairs go by the CRC alone. Listed with that of wrong bytes, they would replace every right file.
+        stored.check(stored.crc32c() == file.ref().crc32c(), "it has another CRC-32C than its writer says");
+        stored.check(
+                sum.minEventTimeMs == file.minEventTimeMs() && sum.maxEventTimeMs == file.maxEventTimeMs(),
+                "it has other event times than its writer says");
+        return sum.digest;
+    }
+
+    /** For a file that no manifest describes. The hash in its name vouches for it. */
+    static Found describe(FileStore store, FileRef ref, List<Column> schema, ReadCache cache) {
+        HashedFile stored = new HashedFile(store, ref);
+        long rows = PageIndex.footerOf(stored).getNum_rows();
+        stored.check(rows > 0 && rows <= Integer.MAX_VALUE, "it has a strange number of rows");
+        FileDigest sum = read(stored, new ArchiveFile(ref, "", (int) rows, 0, 0), schema, cache);
+        ArchiveFile file = new ArchiveFile(ref, stored.sha256(), (int) rows, sum.minEventTimeMs, sum.maxEventTimeMs);
+        stored.check(ArchiveNames.hasHash(ref.name(), file.sha256()), "it has another SHA-256 than its name says");
+        // Both tables begin with these two columns.
+        ParquetReader reader = new ParquetReader(store, file, schema, cache);
+        return new Found(
+                file,
+                sum.digest,
+                reader.integer(AttemptTable.POSITION, 0),
+                reader.integer(AttemptTable.STAMP, 0),
+                reader.integer(AttemptTable.STAMP, file.rows() - 1));
+    }
+
+    private static FileDigest read(HashedFile stored, ArchiveFile file, List<Column> schema, ReadCache cache) {
         // Nothing vouches for the file yet, so its index must not reach the cache.
         PageIndex index = new PageIndex(stored, schema, file.rows());
         ParquetReader reader = new ParquetReader(stored, file, schema, cache, index);
@@ -43,13 +76,7 @@ final class FileDigest {
                 }
             }
         }
-        stored.check(stored.sha256().equals(file.sha256()), "it has another SHA-256 than its writer says");
-        // Copies and repairs go by the CRC alone. Listed with that of wrong bytes, they would replace every right file.
-        stored.check(stored.crc32c() == file.ref().crc32c(), "it has another CRC-32C than its writer says");
-        stored.check(
-                sum.minEventTimeMs == file.minEventTimeMs() && sum.maxEventTimeMs == file.maxEventTimeMs(),
-                "it has other event times than its writer says");
-        return sum.digest;
+        return sum;
     }
 
     private void add(Column column, DataPage page, int firstRow, int values) {

@@ -30,12 +30,7 @@ final class PageIndex {
 
     PageIndex(StoredFile file, List<Column> table, int rows) {
         this.rows = rows;
-        long trailerAt = file.ref.sizeBytes() - TRAILER_BYTES;
-        ByteReader trailer = file.read(trailerAt, TRAILER_BYTES);
-        int footerBytes =
-                ByteBuffer.wrap(trailer.array()).order(ByteOrder.LITTLE_ENDIAN).getInt(trailer.position());
-        InputStream footerIn = file.readAsStream(trailerAt - footerBytes, footerBytes);
-        FileMetaData footer = file.parse(() -> Util.readFileMetaData(footerIn));
+        FileMetaData footer = footerOf(file);
         layout = layoutOf(file, footer);
         schema = layout.columnsOf(table);
         file.check(
@@ -97,6 +92,15 @@ final class PageIndex {
 
     private Chunk chunkAt(int column, int row) {
         return chunks.get(row / ParquetLayout.GROUP_ROWS * schema.size() + column);
+    }
+
+    static FileMetaData footerOf(StoredFile file) {
+        long trailerAt = file.ref.sizeBytes() - TRAILER_BYTES;
+        ByteReader trailer = file.read(trailerAt, TRAILER_BYTES);
+        int footerBytes =
+                ByteBuffer.wrap(trailer.array()).order(ByteOrder.LITTLE_ENDIAN).getInt(trailer.position());
+        InputStream footerIn = file.readAsStream(trailerAt - footerBytes, footerBytes);
+        return file.parse(() -> Util.readFileMetaData(footerIn));
     }
 
     private static ParquetLayout layoutOf(StoredFile file, FileMetaData footer) {

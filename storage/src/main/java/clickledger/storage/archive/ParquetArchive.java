@@ -6,12 +6,16 @@ import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The archive as Parquet files, which docs/internals/archive.md describes. */
@@ -61,6 +65,26 @@ public final class ParquetArchive implements ArchiveFormat {
         return new RowsDigest(
                 FileDigest.of(store, segment.attempts(), AttemptTable.SCHEMA, cache),
                 FileDigest.of(store, segment.verdicts(), VerdictTable.SCHEMA, cache));
+    }
+
+    @Override
+    public ArchivedSegment describe(
+            FileStore store, long number, @Nullable FileRef attempts, @Nullable FileRef verdicts) {
+        FileDigest.Found ofAttempts =
+                attempts == null ? null : FileDigest.describe(store, attempts, AttemptTable.SCHEMA, cache);
+        FileDigest.Found ofVerdicts =
+                verdicts == null ? null : FileDigest.describe(store, verdicts, VerdictTable.SCHEMA, cache);
+        List<FileDigest.Found> both =
+                Stream.of(ofAttempts, ofVerdicts).filter(Objects::nonNull).toList();
+        return new ArchivedSegment(
+                number,
+                both.stream().mapToLong(FileDigest.Found::firstPosition).min().orElseThrow(),
+                both.stream().mapToLong(FileDigest.Found::firstStampMs).min().orElseThrow(),
+                both.stream().mapToLong(FileDigest.Found::lastStampMs).max().orElseThrow(),
+                ofAttempts == null ? null : ofAttempts.file(),
+                ofVerdicts == null ? null : ofVerdicts.file(),
+                new RowsDigest(
+                        ofAttempts == null ? 0 : ofAttempts.digest(), ofVerdicts == null ? 0 : ofVerdicts.digest()));
     }
 
     private record Splitter(AttemptTable.Writer attempts, ParquetWriter verdicts) implements RawSegment.Visitor {

@@ -2,6 +2,7 @@ package clickledger.core.clicks.archive;
 
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
 import org.jspecify.annotations.Nullable;
@@ -25,4 +26,11 @@ public interface ArchiveFormat {
      * @throws clickledger.core.io.DamagedFileException if a file is not as the segment describes it
      */
     RowsDigest digest(FileStore store, ArchivedSegment segment);
+
+    /**
+     * Works a segment's line out from its files, of which it has one or two. It decodes every value.
+     *
+     * @throws clickledger.core.io.DamagedFileException if a file lacks the hash that its name has
+     */
+    ArchivedSegment describe(FileStore store, long number, @Nullable FileRef attempts, @Nullable FileRef verdicts);
 }

@@ -49,6 +49,10 @@ public record ArchivedSegment(
         return new ArchivedSegment(number, firstPosition, firstStampMs, lastStampMs, attempts, verdicts, matched);
     }
 
+    ArchivedSegment withoutDigest() {
+        return new ArchivedSegment(number, firstPosition, firstStampMs, lastStampMs, attempts, verdicts);
+    }
+
     boolean describes(SegmentInfo rolled) {
         // A manifest says nothing of backfills.
         return info().equals(new SegmentInfo(
