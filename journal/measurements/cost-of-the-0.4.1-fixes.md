@@ -55,8 +55,8 @@ The machine's cores waited 9.9 s in all for the host's in the run with seed 2404
 The fix takes 5% more disk, 10 bytes a click over the three nodes, where each commit's runs differ by under one byte.
 That is the room in use after 30 s, logs included. The benchmark doesn't print the bytes written.
 
-The fix's median CPU, 14.13 µs against 13.24, is 7% higher and just above the parent's range. The ranges overlap, and the CPU time of whole runs,
-as the host measured it, was level: medians of 200 s against 202 s. The median p50 is 0.08 ms above the parent's range, and the median p99 within it.
+The fix's median CPU, 14.13 µs against 13.24, is 7% higher and just above the parent's range. The ranges overlap.
+The median p50 is 0.08 ms above the parent's range, and the median p99 within it.
 The p99 of reads was higher in every run of the fix than in any of the parent, with medians of 9.78 ms against 8.45. The runs of one commit differ by more than that in the tables above.
 
 ## Storing backfilled rows under a notice: 960c49a9 against its parent, 0578bcf1
@@ -72,7 +72,20 @@ The p99 of reads was higher in every run of the fix than in any of the parent, w
 
 Every run of the fix took more CPU and had a higher p50 than any run of the parent. The medians are 15.14 µs against 13.77, which is 10% more,
 and p99s of 13.63 ms against 12.42, with ranges that overlap. It may be chance: three runs of each fall in that order one time in twenty,
-and the fix's own runs differ by 2.4 µs. The CPU time of whole runs was level, with medians of 216 s against 215 s.
+and the fix's own runs differ by 2.4 µs.
+
+## Storing other ids during a search: 5664a49c against its parent, d98af793
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 28963 | 14.05 | 6.09 | 13.97 | 19.77 | 9.70 |
+| fix | 18183 | 13.20 | 5.72 | 12.16 | 16.24 | 9.94 |
+| parent | 17372 | 15.44 | 6.19 | 13.78 | 32.83 | 10.34 |
+| fix | 18745 | 14.39 | 5.94 | 13.22 | 20.03 | 8.68 |
+| parent | 26113 | 14.87 | 6.11 | 12.78 | 17.38 | 10.35 |
+| fix | 29884 | 15.71 | 6.18 | 13.02 | 21.52 | 10.90 |
+
+The fix's medians, 14.39 µs and a p99 of 13.02 ms, lie within the parent's ranges, so no cost is shown.
 
 ## Not timed
 
