@@ -14,6 +14,6 @@ A rule whose rows are gone starts over, one rule at a time. That takes the entry
 
 **Cost.** Three small requests to each click shard every 5 s, and one mark for each rule after an election.
 
-**What is left.** A rule that is `retracted` is not compared, so lost withdrawals leave its clicks void. Nor do the marks cover voids that a review gives after the rule is done. Both follow from the code, and were not run.
+**What is left.** The marks don't cover voids that a review gives after the rule is done. That follows from the code, and was not run. Lost withdrawals have [their own page](2027-01-09-retracted-rule-keeps-its-voids.md).
 
 **Test.** `RuleAfterForkTest.aRuleThatIsDoneGetsItsLostVoidsBack`, with and without a new leader.

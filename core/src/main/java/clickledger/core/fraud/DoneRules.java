@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a rule that is done start over if a click shard has lost its voids. It lives for one lead of the control shard, and
+ * Has a rule that is done start over if a click shard has lost its voids, and likewise a retraction and its withdrawals. It lives for one lead of the control shard, and
  * compares each rule once. After that it only watches the ends of the logs, since any loss takes those too.
  */
 final class DoneRules {
@@ -81,7 +81,8 @@ final class DoneRules {
     }
 
     static boolean hasEndedWithVoids(Stored stored) {
-        return stored.rule().outcome().state() == State.DONE
+        State state = stored.rule().outcome().state();
+        return (state == State.DONE || state == State.RETRACTED)
                 && !stored.work().voidsFrom().isEmpty();
     }
 
@@ -115,21 +116,24 @@ final class DoneRules {
         return inTurn;
     }
 
-    /** One loss may reach any number of rules, so each waits until no other is being applied. */
+    /** One loss may reach any number of rules, so each waits until no other is being applied, or retracted. */
     private CompletableFuture<Done> decide(ClickLogs logs, Stored stored, boolean isWhole) {
         term.requireOpen();
         long id = stored.rule().id();
         if (isWhole && stored.equals(table.stored(id))) {
             compared.add(id);
         }
+        boolean isRetracted = stored.rule().retracted() != null;
+        State busy = isRetracted ? State.RETRACTING : State.APPLYING;
         if (isWhole
                 || table.rules().stream()
-                        .anyMatch(other -> other.rule().outcome().state() == State.APPLYING)
+                        .anyMatch(other -> other.rule().outcome().state() == busy)
                 || table.stored(id).dueReview() != null) {
             return completedFuture(Done.DONE);
         }
-        LOG.warn("Rule {} was done and starts over, since a click shard has lost rows that it had passed", id);
-        return table.propose(new Stepped(id, Outcome.NEW, stored.work().startedOver(logs.map())))
+        LOG.warn("Rule {} had ended and starts over, since a click shard has lost rows that it had passed", id);
+        Outcome again = isRetracted ? stored.rule().outcome().in(busy, null) : Outcome.NEW;
+        return table.propose(new Stepped(id, again, stored.work().startedOver(logs.map())))
                 .thenApply(_ -> Done.DONE);
     }
 }

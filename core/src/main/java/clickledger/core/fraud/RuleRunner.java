@@ -24,6 +24,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,10 +61,9 @@ final class RuleRunner {
     /** Whether the sweep's pass began after the last void was stored. Only such a pass ends a rule, so that its marks show a lost void. */
     private boolean passCoversVoids;
 
-    /** While retracting, for each shard: the position before which all voids are withdrawn, and that past the last. */
-    private ByShard<Long> withdrawnTo = ByShard.none();
-
+    /** While retracting, for each shard: the position past the last void. */
     private ByShard<Long> voidsEnd = ByShard.none();
+
     private long loggedAtMs;
 
     private RuleRunner(
@@ -119,6 +119,7 @@ final class RuleRunner {
             if (failure != null && (review == null || endsReview(Refusal.of(failure)))) {
                 sweep = null;
                 review = null;
+                voidsEnd = ByShard.none();
                 seat.leave();
             }
             if (review == null && !term.hasEnded()) {
@@ -133,7 +134,6 @@ final class RuleRunner {
         logs = logs.onNewestMap();
         sweep = null;
         review = null;
-        withdrawnTo = ByShard.none();
         voidsEnd = ByShard.none();
         seat.leave();
         fellows.endReview(id);
@@ -153,8 +153,7 @@ final class RuleRunner {
                     .thenCompose(late -> uncount(stored, outbox, late));
         }
         if (outbox.needsAnotherRound() && stored.rule().retracted() == null) {
-            return table.propose(new Stepped(id, stored.rule().outcome(), outbox.after(stored.work(), logs)))
-                    .thenApply(_ -> 0L);
+            return propose(stored, outbox.after(stored.work(), logs));
         }
         if (stored.rule().outcome().state() == State.RETRACTING) {
             return retract(stored);
@@ -313,37 +312,47 @@ final class RuleRunner {
     /** Withdraws some of the rule's voids. The outbox is stored by now, so the logs hold all that it will ever have. */
     private CompletableFuture<Long> retract(Stored stored) {
         Work work = stored.work();
-        if (!work.voidsFrom().isEmpty() && voidsEnd.isEmpty()) {
-            return logs.ends()
-                    .thenApply(ClickLogs::positions)
-                    .thenCompose(ends -> logs.passAfter(work.pass(), ends, 0).thenApply(next -> {
-                        withdrawnTo = next.isPresent() ? work.voidsFrom() : logs.starts();
-                        voidsEnd = ends;
-                        return 0L;
-                    }));
-        }
-        if (withdrawnTo.equals(voidsEnd)) {
+        ByShard<Long> end = voidsEnd;
+        if (work.voidsFrom().equals(end)) {
             return finish(stored, State.RETRACTED, null);
         }
+        if (end.isEmpty()) {
+            return withMarks(stored, pass -> {
+                voidsEnd = pass.end();
+                return completedFuture(0L);
+            });
+        }
         int limit = Math.min(
-                VERDICTS_A_STEP,
-                Math.ceilDiv(fellows.rowsAStep(), voidsEnd.values().size()));
-        return logs.each(shard -> withdraw(stored.rule(), shard, limit))
-                .thenCompose(_ -> table.propose(
-                        new Stepped(id, stored.rule().outcome(), work.next(work.pass(), withdrawnTo, ByShard.none()))))
-                .thenApply(_ -> 0L);
+                VERDICTS_A_STEP, Math.ceilDiv(fellows.rowsAStep(), end.values().size()));
+        return logs.each(
+                        shard -> withdraw(stored.rule(), shard, work.voidsFrom().get(shard), end.get(shard), limit))
+                .thenCompose(withdrawnTo ->
+                        withMarks(stored, pass -> propose(stored, work.next(pass, withdrawnTo, ByShard.none()))));
     }
 
-    private CompletableFuture<Long> withdraw(Rule rule, ShardId shard, int limit) {
-        long from = withdrawnTo.get(shard);
-        return from == voidsEnd.get(shard)
+    /** Gives marks that follow all withdrawals so far, so that their loss shows. If some are lost already, the retraction starts over. */
+    private CompletableFuture<Long> withMarks(Stored stored, Function<Pass, CompletableFuture<Long>> then) {
+        Pass last = stored.work().pass();
+        return logs.ends()
+                .thenCompose(ends -> logs.passAfter(last, ClickLogs.positions(ends), last.endMs()))
+                .thenCompose(next -> next.map(pass -> then.apply(pass.movedTo(pass.end())))
+                        .orElseGet(() -> {
+                            voidsEnd = ByShard.none();
+                            return propose(stored, stored.work().startedOver(logs.map()));
+                        }));
+    }
+
+    private CompletableFuture<Long> propose(Stored stored, Work next) {
+        return table.propose(new Stepped(id, stored.rule().outcome(), next)).thenApply(_ -> 0L);
+    }
+
+    /** Gives how far it got. */
+    private CompletableFuture<Long> withdraw(Rule rule, ShardId shard, long from, long end, int limit) {
+        return from == end
                 ? completedFuture(from)
-                : logs.search(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
+                : logs.search(shard, new Search.SelectVerdicts(rule.author(), from, end, limit))
                         .thenCompose(found -> store(shard, retractions(found.verdicts(), rule.retractionReasons()))
-                                .thenApply(_ -> {
-                                    withdrawnTo = withdrawnTo.with(shard, found.nextPosition());
-                                    return found.nextPosition();
-                                }));
+                                .thenApply(_ -> found.nextPosition()));
     }
 
     private static List<Verdict> retractions(List<VerdictRow> rows, Rule.Reasons why) {

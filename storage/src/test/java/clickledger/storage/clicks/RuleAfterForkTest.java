@@ -108,6 +108,36 @@ class RuleAfterForkTest {
         assertThat(outcome().state()).isEqualTo(Rule.State.DONE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aRuleThatIsRetractedWithdrawsItsVoidsAgain(boolean leaderChanges) {
+        // The winner's ledgers begin empty, so the shared log must not call any batch delivered.
+        loser.ledgers.forEach(ledger -> ledger.away = true);
+        click(loser, WATCHED, 3);
+        create(null);
+        winner.log.addAll(loser.log);
+        winner.rebuild();
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(5000);
+        long entries = control.entries();
+        control.loop().run(4000);
+        assertThat(outcome().state()).isEqualTo(Rule.State.RETRACTED);
+        assertThat(control.entries()).as("the entries while nothing is lost").isEqualTo(entries);
+        assertThat(winner.netClicks()).isZero();
+
+        click(winner, OTHER, 5);
+        serving = winner;
+        if (leaderChanges) {
+            control.restart();
+        }
+        control.loop().run(10_000);
+
+        assertThat(winner.netClicks())
+                .as("with the clicks whose withdrawals were lost")
+                .isEqualTo(3 + 5);
+        assertThat(outcome().state()).isEqualTo(Rule.State.RETRACTED);
+    }
+
     @Test
     void itsRetractionFindsVoidsBeforeItsFirstLostOne() {
         click(loser, OTHER, 9);
