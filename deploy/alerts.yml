@@ -244,7 +244,7 @@ groups:
         expr: clickledger_set_aside_histories > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has set aside clicks or verdicts that the cluster may have confirmed, and lacks."
+          summary: "{{ $labels.instance }} has set aside rows that the cluster may have confirmed, and lacks."
           runbook: docs/runbooks.md#rowssetaside
 
       - alert: ReplicaHalted

@@ -6,7 +6,7 @@
 
 **Cause.** Only click replicas kept what they dropped. A node's cache of tokens also forgot all that it knew once it saw another history.
 
-**Fix.** The control shard has an `OrphanScanner` whose rows are revocations, so all four ways of dropping a history keep them. The node sends them with `tokens.revoke-again`, which every leader since 0.3.0 knows, and deletes the folder.
+**Fix.** The control shard has an `OrphanScanner` whose rows are revocations, so all four ways of dropping a history keep them. The node sends them with `tokens.revoke-again`, which every leader since 0.3.0 knows.
 `TokenCache` does the same for tokens that the new history still honours, since a node with no control replica may be the last to know.
 
 **Why by itself, when clicks wait for an operator.** A late click or void changes a bill. Nothing undoes a revocation, so none can be late, and [a refused one is never logged](2027-01-07-refused-revocation-rescued.md).
@@ -17,7 +17,6 @@ One that a failover cut short takes effect too, which its answer, `unknown`, all
 **What is left.**
 
 - The token works until the node is back, and for some seconds more. A node with no control replica forgets at a restart.
-- Credits and rules of the lost history are still not set aside. The scanner could list them, but a report tells only of rows to resend.
-- A control history that fails ten reads is deleted with a warning, after the readable revocations have been sent.
+- Credits, rules and old clicks have [their own page](2027-01-09-a3-lost-history-dropped-credits-and-rules.md).
 
 **Tests.** `ForkTest.aRevocationOfTheLosingHistoryStands`, from the log and from a checkpoint, and `TokenCacheTest.aRevocationThatTheControlShardHasLostIsPassedOn`.

@@ -193,11 +193,23 @@ final class ForkSchedule {
                 .anyMatch(mend -> mend.kind().equals("forked_history"));
     }
 
-    /** The same, but the witness is away until its clicks are too old to bill. */
+    /** The same, but the witness is away until its clicks need a backfill. */
     void returnAfterADay() {
         fork(
                 () -> {
                     time.advanceTo(time.nowMs() + 25 * HOUR_MS);
+                    scheduler.runFor(3000);
+                },
+                true);
+        awaitReturn();
+        audit();
+    }
+
+    /** The same, but the witness is away until its clicks are too old to bill. */
+    void returnAfterTwoWeeks() {
+        fork(
+                () -> {
+                    time.advanceTo(time.nowMs() + (14 * 24 + 1) * HOUR_MS);
                     scheduler.runFor(3000);
                 },
                 true);
@@ -249,14 +261,17 @@ final class ForkSchedule {
                 true);
         awaitReturn();
         ownFiles.removeIf(name -> behind.dataDisk().exists("click-0/files/" + name));
-        if (operator.list().stream().allMatch(item -> item.rows() != null)) {
-            audit();
-            return false;
+        assertThat(operator.list()).allMatch(item -> item.rows() != null);
+        boolean isUnlisted =
+                !witness.dataDisk().paths(".*/log\\.aside/.*/unlisted").isEmpty();
+        if (isUnlisted) {
+            assertThat(ownFiles)
+                    .allMatch(name -> !witness.dataDisk()
+                            .paths(".*/log\\.aside/.*/" + name)
+                            .isEmpty());
         }
-        assertThat(ownFiles)
-                .allMatch(name ->
-                        !witness.dataDisk().paths(".*/log\\.aside/.*/" + name).isEmpty());
-        return !ownFiles.isEmpty();
+        audit();
+        return isUnlisted && !ownFiles.isEmpty();
     }
 
     private static List<String> listedArchiveFiles(Node node) {
@@ -374,6 +389,22 @@ final class ForkSchedule {
                 .ask(ShardId.CONTROL, new TokenRequests.ListTokens("", 10))
                 .tokens()
                 .getFirst();
+    }
+
+    /** Lets a test do and check what it likes around a history that the control shard loses. */
+    void loseControlHistory(Runnable before, Runnable losing, boolean checkpointed) {
+        awaitReady(world.nodes());
+        before.run();
+        forget(ShardId.CONTROL, () -> {
+            losing.run();
+            if (checkpointed) {
+                scheduler.runFor(60_000);
+            }
+        });
+    }
+
+    World world() {
+        return world;
     }
 
     /** The shard loses the history in which the first day was sealed, and the others keep it. Says whether the next day seals. */
@@ -511,6 +542,7 @@ final class ForkSchedule {
         Set<Object> stored = truth.rows().stream()
                 .filter(row -> row.status() != ItemStatus.TOO_OLD && row.status() != ItemStatus.IN_FUTURE)
                 .map(Truth.Judged::item)
+                .map(ForkSchedule::asSent)
                 .collect(Collectors.toSet());
         // The winning history may have an earlier try of what the losing one confirmed.
         Set<Object> counted =
@@ -530,6 +562,19 @@ final class ForkSchedule {
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
             seals.check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
         }
+    }
+
+    /** Without the name of the backfill as which a resend stores an old click. */
+    private static Object asSent(Object item) {
+        return item instanceof Attempt old && "set-aside".equals(old.backfill())
+                ? new Attempt(
+                        old.clickId(),
+                        old.advertiserId(),
+                        old.adId(),
+                        old.eventTimeMs(),
+                        old.costMicros(),
+                        old.source())
+                : item;
     }
 
     /** Without the number that {@link Writers} gives each delivery. */

@@ -37,6 +37,11 @@ class ForkTest {
 
     @Test
     void clicksThatAreTooOldToBillStayUntilTheyAreDiscarded() {
+        run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::returnAfterTwoWeeks);
+    }
+
+    @Test
+    void clicksThatAreOverADayOldAreBilledAsABackfill() {
         run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::returnAfterADay);
     }
 
@@ -49,7 +54,7 @@ class ForkTest {
     }
 
     @Test
-    void archiveFilesThatADamagedCheckpointListedAreSetAside() {
+    void archiveFilesThatADamagedCheckpointListedAreSetAsideAndSentAgain() {
         LongAdder withFiles = new LongAdder();
         run(Math.ceilDiv(SCHEDULES, 2), schedule -> withFiles.add(schedule.damageTheWitnessesCheckpoint() ? 1 : 0));
         assertThat(withFiles.sum()).as("schedules that had archived lost rows").isPositive();

@@ -39,7 +39,9 @@ record SetAsideOperator(World world) {
     }
 
     private static boolean isUnread(SetAside.Item item) {
-        return item.problem() == null || item.problem().contains("is damaged");
+        return item.problem() == null
+                || item.problem().contains("is damaged")
+                || item.problem().startsWith("nothing need be lost");
     }
 
     private List<SetAside.Report> settled() {

@@ -177,7 +177,7 @@ class LostMachinesTest {
         assertThat(Command.run(directory, "set-aside", "list").succeeded().out())
                 .containsPattern("click-0 +300 ");
         assertThat(Command.run(directory, "set-aside", "resend").succeeded().out())
-                .contains("stored 300 attempts and verdicts again", "nothing is set aside");
+                .contains("stored 300 rows again", "nothing is set aside");
         assertThat(Command.run(directory, "status").out()).doesNotContain(warning);
     }
 

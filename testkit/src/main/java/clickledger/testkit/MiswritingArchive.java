@@ -30,6 +30,11 @@ public record MiswritingArchive(ArchiveFormat real, BooleanSupplier errs) implem
     }
 
     @Override
+    public void scan(String name, byte[] content, RawSegment.Visitor visitor) {
+        real.scan(name, content, visitor);
+    }
+
+    @Override
     public RowsDigest digest(FileStore store, ArchivedSegment segment) {
         return real.digest(store, segment);
     }

@@ -37,7 +37,7 @@ public final class SetAsideCommand {
             JsonNode view = awaitQuiet(client);
             output.report(view, ended -> {
                 output.line(
-                        "stored %d attempts and verdicts again; %d were known, %d too old to bill, %d left out",
+                        "stored %d rows again; %d were known, %d too old to bill, %d left out",
                         sum(ended, "stored"), sum(ended, "known"), sum(ended, "too_old"), sum(ended, "left_out"));
                 print(ended, output);
             });

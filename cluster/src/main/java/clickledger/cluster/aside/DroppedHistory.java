@@ -7,6 +7,7 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
@@ -15,12 +16,18 @@ import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +54,7 @@ final class DroppedHistory {
     private List<byte[]> cached = List.of();
     private int cachedFile = -1;
     private boolean hasDamage;
+    private Set<String> unlisted = Set.of();
     private long lastTerm = Long.MAX_VALUE;
     private boolean isOneLog = true;
 
@@ -65,12 +73,7 @@ final class DroppedHistory {
                 case DropFolders.RESCUED_IN_PLACE -> files.add(() -> readRescued(DropFolders.rescuedOf(drop.shard())));
                 case DropFolders.RECORDS ->
                     IntStream.range(0, disk.list(path).size()).forEach(this::addRecords);
-                case DropFolders.UNLISTED ->
-                    files.addFirst(() -> {
-                        throw new Refusal(
-                                Refusal.Code.UNAVAILABLE,
-                                "the list of its archive files is damaged: they can only be imported by hand");
-                    });
+                case DropFolders.UNLISTED -> addUnlisted();
                 default -> {}
             }
         }
@@ -133,6 +136,36 @@ final class DroppedHistory {
         }
     }
 
+    /** The files stand in for their records, so that segments which have none keep their place in the order. */
+    private void addUnlisted() throws IOException {
+        NavigableMap<Long, List<String>> segments = new TreeMap<>();
+        List<String> names = disk.list(drop.path() + "/" + DropFolders.FILES);
+        unlisted = Set.copyOf(names);
+        for (String name : names) {
+            // An inherited row is its storer's to keep.
+            if (ArchiveNames.isStoredBy(drop.shard(), name)) {
+                ArchiveNames.segmentOf(name)
+                        .ifPresent(number -> segments.computeIfAbsent(number, _ -> new ArrayList<>())
+                                .add(name));
+            }
+        }
+        files.addFirst(() -> {
+            if (names.isEmpty()) {
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE, "the list of its archive files is damaged, and they are missing");
+            }
+            return segments.values().stream().map(segment -> () -> readUnlisted(segment));
+        });
+    }
+
+    private Optional<Span> readUnlisted(List<String> names) throws IOException {
+        SortedMap<String, byte[]> contents = new TreeMap<>();
+        for (String name : names) {
+            contents.put(name, readFile(name));
+        }
+        return scanner.orElseThrow().unlisted(contents);
+    }
+
     private Stream<Source<Optional<Span>>> readLog(String path) throws IOException {
         LogFolder.Commands found = new LogFolder(disk, path).commands();
         hasDamage = found.hasDamage();
@@ -160,8 +193,14 @@ final class DroppedHistory {
         isOneLog = false;
         return disk.list(folder).stream()
                 .filter(name -> name.matches("\\d{10}"))
-                .map(name -> () -> Optional.of(
-                        read(folder + "/" + name, RESCUED_FORMAT, Rescued.class).toSpan()));
+                .map(name -> () -> spanOf(read(folder + "/" + name, RESCUED_FORMAT, Rescued.class)));
+    }
+
+    /** The control shard's are revocations, which need no operator. */
+    private Optional<Span> spanOf(Rescued rescued) {
+        return drop.shard().equals(ShardId.CONTROL)
+                ? scanner.orElseThrow().decode(rescued.request())
+                : Optional.of(rescued.toSpan());
     }
 
     private <T> T read(String path, int format, Class<T> type) throws IOException {
@@ -169,7 +208,9 @@ final class DroppedHistory {
     }
 
     private Source<Optional<Span>> decoded(Source<byte[]> record) {
-        return () -> scanner.orElseThrow().decode(record.read());
+        return () -> scanner.orElseThrow()
+                .decode(record.read())
+                .filter(span -> span.files().isEmpty() || !unlisted.containsAll(span.files()));
     }
 
     /** A file that release 0.3.0 left in {@code rescued/}. */

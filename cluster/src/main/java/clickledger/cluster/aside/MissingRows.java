@@ -5,6 +5,8 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.CreditRequests.Outcomes;
 import clickledger.core.fraud.Rule;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Presence;
@@ -14,17 +16,24 @@ import clickledger.core.replica.Request;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The end of a dropped history that its shard lacks. It runs on the node's loop. */
+/** What its shard lacks of a dropped history, which for a click shard is the end. It runs on the node's loop. */
 final class MissingRows {
     /** So many spans in a row don't end alike by chance, even on a manual clock that stands still. */
     private static final int CONCLUSIVE_ENDS = 4;
 
-    private record Missing(Source<Span> source, long rows, boolean committed) {}
+    private static final int MAX_TOLD_BY_HAND = 20;
+
+    private record Missing(
+            Source<Span> source,
+            long rows,
+            boolean committed,
+            @Nullable String byHand) {}
 
     private final NodeLoop loop;
     private final DroppedHistory history;
@@ -71,6 +80,21 @@ final class MissingRows {
         return unread;
     }
 
+    /** What only an operator can make again, in order; or null. */
+    @Nullable
+    String byHand() {
+        List<String> steps = spans.stream()
+                .map(Missing::byHand)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (steps.size() > MAX_TOLD_BY_HAND) {
+            return String.join("; ", steps.subList(0, MAX_TOLD_BY_HAND)) + "; and " + (steps.size() - MAX_TOLD_BY_HAND)
+                    + " more, which the next resend lists";
+        }
+        return steps.isEmpty() ? null : String.join("; ", steps);
+    }
+
     /** What {@link #resend} has done so far. */
     Resent resent() {
         return resent;
@@ -103,16 +127,19 @@ final class MissingRows {
 
     private CompletableFuture<Void> compare(DroppedHistory.Found found) {
         Span span = found.span();
-        Missing missing =
-                new Missing(found.source(), span.rows(), span.isCommitted() || (!isAtLastSpan && history.isOneLog()));
+        boolean committed = span.isCommitted() || (!isAtLastSpan && history.isOneLog() && span.isProvenByLaterSpans());
+        Missing missing = new Missing(found.source(), span.rows(), committed, span.byHand());
         isAtLastSpan = false;
         if (span.rows() == 0) {
             return CompletableFuture.completedFuture(null);
         }
         return span.findIn(leader).thenAccept(presence -> {
+            if (presence == Presence.SAME_HERE) {
+                return;
+            }
             if (presence == Presence.FORGOTTEN && alike.isEmpty()) {
                 // That shows no loss, and such rows are too old to change a bill.
-                spans.addFirst(new Missing(missing.source(), missing.rows(), false));
+                spans.addFirst(new Missing(missing.source(), missing.rows(), false, null));
             }
             if (presence == Presence.SAME_ROWS || presence == Presence.FORGOTTEN) {
                 hasFoundAll = true;
@@ -144,10 +171,23 @@ final class MissingRows {
                 for (int row = 0; row < stored.statuses().length; row++) {
                     resent = resent.plus(outcome(stored, row));
                 }
+            } else if (request instanceof CreditRequests.Store credits && answer instanceof Outcomes outcomes) {
+                resent = resent.plus(
+                        new Resent(credits.count() - outcomes.notAccepted().size(), 0, 0, 0));
+                outcomes.notAccepted().forEach(credit -> resent = resent.plus(outcome(credit)));
             } else {
                 resent = resent.plus(new Resent(1, 0, 0, 0));
             }
         });
+    }
+
+    private static Resent outcome(CreditRequests.NotAccepted credit) {
+        return switch (credit.outcome()) {
+            case DUPLICATE -> new Resent(0, 1, 0, 0);
+            case CONFLICT -> new Resent(0, 0, 0, 1);
+            case IN_FUTURE, PERIOD_FULL, UNKNOWN ->
+                throw new Refusal(Refusal.Code.CONFLICT, "a credit is not entered: " + credit.detail());
+        };
     }
 
     private static Resent outcome(Stored stored, int row) {

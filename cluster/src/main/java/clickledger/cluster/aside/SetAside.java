@@ -41,8 +41,8 @@ public final class SetAside {
      * One history whose end its shard lacks.
      *
      * @param id when it was dropped, in milliseconds by the machine's clock
-     * @param rows the most attempts and verdicts that the shard can lack of it; null until they are counted
-     * @param problem why it could not be read, or not all of it was stored again
+     * @param rows the most attempts and verdicts, or credits and rules, that the shard can lack of it; null until they are counted
+     * @param problem why it could not be read or not all of it was stored again, what is to be done by hand, or that it may be no loss
      */
     public record Item(
             long id,
@@ -52,12 +52,12 @@ public final class SetAside {
             @Nullable String problem) {}
 
     /**
-     * Numbers of attempts and verdicts.
+     * Numbers of attempts, verdicts and credits.
      *
      * @param stored those that the shard lacked and now has
      * @param known those that it had already, or that a later retraction has undone
-     * @param tooOld attempts that are over 24 h old, and so are archived but not billed
-     * @param leftOut voids that a rule gave, and verdicts that the shard rejected
+     * @param tooOld attempts that are too old even for a backfill, and so are archived but not billed
+     * @param leftOut voids that a rule gave, and verdicts and credits that the shard rejected
      */
     public record Resent(long stored, long known, long tooOld, long leftOut) {
         public static final Resent NONE = new Resent(0, 0, 0, 0);

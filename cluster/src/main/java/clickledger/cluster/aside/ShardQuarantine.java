@@ -10,6 +10,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,8 +32,6 @@ import org.slf4j.LoggerFactory;
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
  *       if there is {@link LossEvidence}. Otherwise it stays for a while, in case an operator knows better.
  * </ul>
- *
- * <p>The control shard's rows are revocations of tokens. Nothing undoes one, so none can come too late, and they need no operator.
  */
 final class ShardQuarantine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardQuarantine.class);
@@ -43,6 +42,9 @@ final class ShardQuarantine {
     private static final int MAX_UNCONFIRMED = 16;
 
     private static final int READS_BEFORE_GIVING_UP = 10;
+
+    private static final String MAY_BE_NO_LOSS =
+            "nothing need be lost: these rows may never have been confirmed, as when an outage cuts a write short";
 
     /** A history, and what this run of the node has found out about it. */
     private static final class Case {
@@ -152,7 +154,7 @@ final class ShardQuarantine {
     void resend() {
         if (!isResending()) {
             resent = Resent.NONE;
-            resending = forEachCase(shard.equals(ShardId.CONTROL) ? this::revokeAgain : this::resend);
+            resending = forEachCase(this::resend);
         }
     }
 
@@ -176,9 +178,6 @@ final class ShardQuarantine {
     }
 
     private CompletableFuture<Done> check(Case each) {
-        if (shard.equals(ShardId.CONTROL)) {
-            return each.isListed() ? Steps.done() : revokeAgain(each);
-        }
         if (each.missingRows == null && !each.isUnreadable()) {
             return compare(each).thenCompose(missing -> decide(each, missing));
         }
@@ -194,21 +193,6 @@ final class ShardQuarantine {
                 .count();
         long ageMs = machine.wallClock().millis() - each.drop.id();
         return newer >= MAX_UNCONFIRMED || ageMs >= KEEP_UNCONFIRMED_MS ? delete(each) : Steps.done();
-    }
-
-    private CompletableFuture<Done> revokeAgain(Case each) {
-        return read(each)
-                .thenCompose(missing -> missing.resend().thenCompose(_ -> {
-                    if (missing.unread() != null) {
-                        if (each.failedReads + 1 < READS_BEFORE_GIVING_UP) {
-                            each.failedReads++;
-                            return Steps.done();
-                        }
-                        // Damage is often why it was dropped.
-                        LOG.warn("cannot search all of {} for revocations: {}", folderOf(each), missing.unread());
-                    }
-                    return delete(each);
-                }));
     }
 
     private boolean followsLoss(Case each) {
@@ -227,7 +211,8 @@ final class ShardQuarantine {
         replicas.historyWasLost(
                 shard,
                 "the shard had gone on without writes that it had confirmed, so this node has set aside up to "
-                        + missing.rows() + " attempts and verdicts");
+                        + missing.rows()
+                        + (shard.equals(ShardId.CONTROL) ? " credits and rules" : " attempts and verdicts"));
         return setAside(each);
     }
 
@@ -254,29 +239,42 @@ final class ShardQuarantine {
                 });
     }
 
-    private static @Nullable String leftOver(MissingRows missing) {
+    private @Nullable String leftOver(MissingRows missing) {
         Resent sent = missing.resent();
-        if (sent.tooOld() + sent.leftOut() > 0) {
-            return "sent again, but " + sent.tooOld() + " attempts were over 24 h old and are not billed, and "
-                    + sent.leftOut() + " verdicts were a rule's voids or were rejected";
+        List<String> rest = new ArrayList<>();
+        if (sent.tooOld() > 0) {
+            rest.add(sent.tooOld() + " attempts were too old to bill");
         }
-        return missing.history().hasDamage() ? "sent again, but a part of the log fails its checksums" : null;
+        if (sent.leftOut() > 0) {
+            rest.add(sent.leftOut()
+                    + (shard.equals(ShardId.CONTROL)
+                            ? " credits have ids that other credits have taken"
+                            : " verdicts were a rule's voids or were rejected"));
+        }
+        if (missing.history().hasDamage()) {
+            rest.add("a part of the log fails its checksums");
+        }
+        String notSent = rest.isEmpty() ? null : "sent again, but " + String.join(", and ", rest);
+        return joined(notSent, missing.byHand());
     }
 
-    private CompletableFuture<MissingRows> read(Case each) {
-        Drop drop = each.drop;
-        return loop.blocking(() -> new DroppedHistory(machine.data(), drop, replicas))
-                .thenCompose(history -> MissingRows.find(loop, history, leader));
+    private static @Nullable String joined(@Nullable String one, @Nullable String other) {
+        return one == null ? other : other == null ? one : one + "; " + other;
     }
 
     private CompletableFuture<MissingRows> compare(Case each) {
-        return read(each).thenApply(missing -> {
-            each.lastTerm = missing.history().lastTerm();
-            each.problem = missing.unread();
-            each.missingRows = each.problem == null ? missing.rows() : null;
-            each.failedReads += each.problem == null ? 0 : 1;
-            return missing;
-        });
+        Drop drop = each.drop;
+        return loop.blocking(() -> new DroppedHistory(machine.data(), drop, replicas))
+                .thenCompose(history -> MissingRows.find(loop, history, leader))
+                .thenApply(missing -> {
+                    boolean isRead = missing.unread() == null;
+                    boolean mayBeNoLoss = missing.rows() > 0 && !missing.hasCommittedRows();
+                    each.lastTerm = missing.history().lastTerm();
+                    each.problem = joined(isRead && mayBeNoLoss ? MAY_BE_NO_LOSS : missing.unread(), missing.byHand());
+                    each.missingRows = isRead ? missing.rows() : null;
+                    each.failedReads += isRead ? 0 : 1;
+                    return missing;
+                });
     }
 
     private CompletableFuture<Done> setAside(Case each) {

@@ -22,7 +22,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +34,17 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
     public Optional<Span> decode(byte[] record) {
         return Optional.ofNullable(
                 switch (ClickEntry.decode(record)) {
-                    case ClickEntry entry -> new Logged(entry);
+                    // The proposer logs such an entry only once it has applied the one before.
+                    case ClickEntry entry -> new Scanned(visitor -> scan(entry, visitor), false);
                     case ArchivedSegment segment -> new Archived(format, segment);
                     default -> null;
                 });
+    }
+
+    @Override
+    public Optional<Span> unlisted(SortedMap<String, byte[]> files) {
+        return Optional.of(
+                new Scanned(visitor -> files.forEach((name, content) -> format.scan(name, content, visitor)), true));
     }
 
     @Override
@@ -67,29 +76,55 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
                 .toList();
     }
 
-    /** The {@link Proposer} logs such an entry only once it has applied the one before. */
-    private static final class Logged implements Span, RawSegment.Visitor {
-        private final ClickEntry entry;
+    private static void scan(ClickEntry entry, RawSegment.Visitor visitor) {
+        Writes writes = entry.writes();
+        long position = writes.findings().position();
+        long stampMs = Math.max(writes.stampMs(), writes.findings().stampMs());
+        for (AttemptRows row = entry.attempts(); row.next(); ) {
+            visitor.attempt(position++, stampMs, row);
+        }
+        for (Writes.VerdictGroup group : writes.verdicts()) {
+            if (!group.isStale(stampMs)) {
+                for (Verdict verdict : group.verdicts()) {
+                    visitor.verdict(position++, stampMs, verdict);
+                }
+            }
+        }
+    }
+
+    /** Rows that nothing describes, so the last of them stands for all. */
+    private static final class Scanned implements Span, RawSegment.Visitor {
+        private final Consumer<RawSegment.Visitor> source;
+        private final boolean isCommitted;
         private long rows;
+        private long end;
         private long lastMark;
         private List<String> lastVerdictId = List.of();
 
-        Logged(ClickEntry entry) {
-            this.entry = entry;
-            scan(this);
+        Scanned(Consumer<RawSegment.Visitor> source, boolean isCommitted) {
+            this.source = source;
+            this.isCommitted = isCommitted;
+            source.accept(this);
         }
 
         @Override
         public void attempt(long position, long stampMs, AttemptRows row) {
-            rows++;
-            lastMark = RowSearch.mark(stampMs, row.toAttempt().clickId());
+            note(position, RowSearch.mark(stampMs, row.toAttempt().clickId()), List.of());
         }
 
         @Override
         public void verdict(long position, long stampMs, Verdict verdict) {
+            note(position, RowSearch.mark(stampMs, verdict.clickId()), List.of(verdict.verdictId()));
+        }
+
+        /** A segment's attempts come before its verdicts, whatever their positions. */
+        private void note(long position, long mark, List<String> verdictId) {
             rows++;
-            lastMark = RowSearch.mark(stampMs, verdict.clickId());
-            lastVerdictId = List.of(verdict.verdictId());
+            if (position >= end) {
+                end = position + 1;
+                lastMark = mark;
+                lastVerdictId = verdictId;
+            }
         }
 
         @Override
@@ -99,12 +134,11 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
 
         @Override
         public boolean isCommitted() {
-            return false;
+            return isCommitted;
         }
 
         @Override
         public CompletableFuture<Presence> findIn(Leader leader) {
-            long end = entry.writes().findings().position() + rows;
             return leader.ask(new Search.ReadMarks(List.of(end))).thenCompose(found -> {
                 long mark = found.marks().getFirst();
                 if (!RowSearch.agree(mark, lastMark)) {
@@ -121,31 +155,10 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         }
 
         @Override
-        public List<String> files() {
-            return List.of();
-        }
-
-        @Override
         public List<Request<?>> requests(FileStore files, boolean committed) {
             Batches batches = new Batches(committed);
-            scan(batches);
+            source.accept(batches);
             return batches.finish();
-        }
-
-        private void scan(RawSegment.Visitor visitor) {
-            Writes writes = entry.writes();
-            long position = writes.findings().position();
-            long stampMs = Math.max(writes.stampMs(), writes.findings().stampMs());
-            for (AttemptRows row = entry.attempts(); row.next(); ) {
-                visitor.attempt(position++, stampMs, row);
-            }
-            for (Writes.VerdictGroup group : writes.verdicts()) {
-                if (!group.isStale(stampMs)) {
-                    for (Verdict verdict : group.verdicts()) {
-                        visitor.verdict(position++, stampMs, verdict);
-                    }
-                }
-            }
         }
     }
 

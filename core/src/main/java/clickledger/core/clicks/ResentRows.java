@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ResentRows {
     /** The time from a search of the history to the entry that follows it is less than this. */
     private static final long MARGIN_MS = 600_000;
+
+    private static final String BACKFILL_NAME = "set-aside";
 
     /** Seeks an id's last valid attempt that is stamped up to {@code atMs}, or else its first after that. */
     private static final class Nearest implements IdHistory.Seeker {
@@ -95,13 +98,22 @@ final class ResentRows {
                 .thenCompose(_ -> {
                     List<Integer> kept =
                             places(attempts.size(), place -> !seekers.get(place).isDone());
-                    byte[] rows =
-                            AttemptRows.pack(kept.stream().map(attempts::get).toList());
+                    byte[] rows = AttemptRows.pack(
+                            kept.stream().map(attempts::get).map(this::billable).toList());
                     return answer(
                             attempts.size(),
                             kept,
                             kept.isEmpty() ? nothing() : writes.store(new StoreAttempts(rows, kept.size())));
                 });
+    }
+
+    /** It was valid when it was confirmed. If it has grown too old since, it goes as a backfill, which reaches further back. */
+    private Attempt billable(Attempt attempt) {
+        return attempt.backfill() == null
+                        && attempt.validityAt(machine.stampMs() + MARGIN_MS) == ItemStatus.TOO_OLD
+                        && context.allows(FormatGate.BACKFILL)
+                ? attempt.backfilledAs(BACKFILL_NAME)
+                : attempt;
     }
 
     /**

@@ -1,37 +1,79 @@
 package clickledger.core.control;
 
+import clickledger.core.credits.CreditKeeper;
+import clickledger.core.credits.DroppedCredits;
+import clickledger.core.fraud.DroppedRule;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.OrphanScanner;
+import clickledger.core.replica.Request;
 import clickledger.core.tokens.DroppedRevocations;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the revocations of tokens in what a control replica has dropped. Each is one row. */
+/**
+ * Reads what a control replica has dropped. Its rows are credits, rules, retractions of rules, and revocations of tokens. An operator may
+ * have repeated any of them, so each span is compared by itself.
+ */
 final class ControlOrphanScanner implements OrphanScanner {
+    /** Nothing undoes a revocation, so none can come too late. It is repeated where another row would be looked for. */
+    private record Revocation(RevokeAgain again) implements Span {
+        @Override
+        public long rows() {
+            return 1;
+        }
+
+        @Override
+        public boolean isCommitted() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Presence> findIn(Leader leader) {
+            return leader.ask(again).thenApply(_ -> Presence.SAME_HERE);
+        }
+
+        @Override
+        public List<Request<?>> requests(FileStore files, boolean committed) {
+            return List.of(again);
+        }
+    }
+
     @Override
     public Optional<Span> decode(byte[] record) {
-        Optional<RevokeAgain> revocation = switch (Wire.decode(record, Object.class)) {
-            case RevokeAgain archived -> Optional.of(archived);
-            case ControlContext.Entry entry -> DroppedRevocations.inEntry(entry.body());
-            default -> Optional.empty();
-        };
-        return revocation.map(again -> new ReadyMade(again, 1, false));
+        Object decoded = Wire.decode(record, Object.class);
+        Object change = decoded instanceof ControlContext.Entry entry ? entry.body() : decoded;
+        return (change instanceof RevokeAgain archived ? Optional.of(archived) : DroppedRevocations.inEntry(change))
+                .<Span>map(Revocation::new)
+                .or(() -> DroppedCredits.in(change))
+                .or(() -> DroppedRule.in(change));
     }
 
     @Override
     public List<Function<FileStore, List<byte[]>>> archive(Checkpoint dropped, @Nullable Checkpoint next) {
-        byte[] own = ControlReplica.load(dropped).get(ControlReplica.TOKENS);
-        byte[] kept = next == null ? null : ControlReplica.load(next).get(ControlReplica.TOKENS);
-        if (own == null) {
-            return List.of();
+        Map<String, byte[]> own = ControlReplica.load(dropped);
+        Map<String, byte[]> kept = next == null ? Map.of() : ControlReplica.load(next);
+        List<Function<FileStore, List<byte[]>>> groups =
+                new ArrayList<>(DroppedCredits.inState(own.get(CreditKeeper.NAME), kept.get(CreditKeeper.NAME)));
+        byte[] rules = own.get(ControlReplica.RULES);
+        if (rules != null) {
+            groups.add(_ -> DroppedRule.inState(rules, kept.get(ControlReplica.RULES)));
         }
-        return List.of(files ->
-                DroppedRevocations.inState(own, kept, files).map(Wire::encode).toList());
+        // A history is read from its end, and these are the most urgent.
+        byte[] tokens = own.get(ControlReplica.TOKENS);
+        if (tokens != null) {
+            groups.add(files -> DroppedRevocations.inState(tokens, kept.get(ControlReplica.TOKENS), files)
+                    .map(Wire::encode)
+                    .toList());
+        }
+        return groups;
     }
 }

@@ -23,6 +23,10 @@ public final class CreditRequests {
             return new Store(author, Credit.pack(credits), preview);
         }
 
+        public int count() {
+            return Credit.unpack(credits).size();
+        }
+
         @Override
         public Lane lane() {
             return Lane.BULK;

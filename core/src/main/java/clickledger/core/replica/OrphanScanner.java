@@ -3,6 +3,7 @@ package clickledger.core.replica;
 import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ public interface OrphanScanner {
         SAME_ROWS,
         /** A last row with the same stamp and ids, which two histories may have by chance. */
         SAME_END,
+        /** All its rows, which says nothing of those before them. */
+        SAME_HERE,
         /** It is too long ago to tell. */
         FORGOTTEN,
         OTHER
@@ -32,13 +35,25 @@ public interface OrphanScanner {
     interface Span {
         long rows();
 
-        /** Whether it shows by itself that it was committed. Any span that another one follows was committed too. */
+        /** Whether it shows by itself that it was committed, and took effect. */
         boolean isCommitted();
+
+        /** Whether any later span of its history shows that too. */
+        default boolean isProvenByLaterSpans() {
+            return true;
+        }
+
+        /** What an operator is to do if the shard lacks it, because no request can store it again. */
+        default @Nullable String byHand() {
+            return null;
+        }
 
         CompletableFuture<Presence> findIn(Leader leader);
 
         /** The names of the files that {@link #requests} reads. */
-        List<String> files();
+        default List<String> files() {
+            return List.of();
+        }
 
         /**
          * The requests that store its rows again, in order. They are safe to repeat. It waits for the disk.
@@ -56,11 +71,6 @@ public interface OrphanScanner {
         }
 
         @Override
-        public List<String> files() {
-            return List.of();
-        }
-
-        @Override
         public List<Request<?>> requests(FileStore files, boolean committed) {
             return List.of(request);
         }
@@ -68,6 +78,11 @@ public interface OrphanScanner {
 
     /** Nothing for a record that is no write. A record is a log's command, or one that {@link #archive} gave. */
     Optional<Span> decode(byte[] record);
+
+    /** The rows in the files of one segment of the archive, by their names, when the checkpoint that listed them is lost. */
+    default Optional<Span> unlisted(SortedMap<String, byte[]> files) {
+        return Optional.empty();
+    }
 
     /**
      * A record for each segment of a checkpoint's archive, in order, in groups that are read on demand.

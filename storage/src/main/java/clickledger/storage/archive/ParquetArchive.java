@@ -1,6 +1,8 @@
 package clickledger.storage.archive;
 
+import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
@@ -8,6 +10,8 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
@@ -58,6 +62,24 @@ public final class ParquetArchive implements ArchiveFormat {
     @Override
     public ArchivedRows.Reader open(FileStore store, ArchivedSegment segment) {
         return new SegmentReader(store, segment, cache);
+    }
+
+    @Override
+    public void scan(String name, byte[] content, RawSegment.Visitor visitor) {
+        FileStore store = new MemoryFileStore();
+        StoredFile stored;
+        try (FileStore.Sink sink = store.create(name)) {
+            sink.write(content);
+            stored = new StoredFile(store, sink.finish());
+        }
+        String sha256 = Sha256.hex(List.of(content));
+        stored.check(ArchiveNames.hasHash(name, sha256), "it has another SHA-256 than its name says");
+        int rows = Math.toIntExact(PageIndex.footerOf(stored).getNum_rows());
+        ArchiveFile file = new ArchiveFile(stored.ref, sha256, rows, Long.MIN_VALUE, Long.MAX_VALUE);
+        boolean hasAttempts = name.startsWith(AttemptTable.NAME);
+        // A scan takes positions and stamps from the rows.
+        open(store, new ArchivedSegment(0, 0, 0, 0, hasAttempts ? file : null, hasAttempts ? null : file))
+                .scan(visitor);
     }
 
     @Override

@@ -12,6 +12,7 @@ import clickledger.core.model.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the rows of a fork's losing history do once the winning one has stored them again. */
@@ -21,6 +22,26 @@ class ResentRowsTest {
     private final LoneShard loser = LoneShard.onManualClock();
     private final LoneShard winner = LoneShard.onManualClock();
     private int sharedEntries;
+
+    @ParameterizedTest
+    @CsvSource({"23, false", "25, false", "300, false", "25, true", "300, true"})
+    void aClickThatHasGrownOldIsBilledOnceAndKeepsItsVoid(int laterByHours, boolean isVoid) {
+        fork();
+        loser.store(click(START_MS));
+        loser.store(click(START_MS));
+        if (isVoid) {
+            loser.store(new Verdict("v", "c", Verdict.Action.VOID, null, null, "fraud"));
+        }
+        loser.settle();
+        winner.advanceTo(START_MS + laterByHours * HOUR_MS);
+
+        for (int resends = 0; resends < 2; resends++) {
+            rescue();
+
+            assertThat(winner.netClicks()).isEqualTo(isVoid ? 0 : 1);
+            assertThat(changesOfTheFirstClick()).isEqualTo(isVoid ? 2 : 1);
+        }
+    }
 
     @Test
     void aRescuedDuplicateIsNoSecondClick() {

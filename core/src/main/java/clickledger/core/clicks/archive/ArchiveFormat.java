@@ -21,6 +21,13 @@ public interface ArchiveFormat {
     ArchivedRows.Reader open(FileStore store, ArchivedSegment segment);
 
     /**
+     * Gives the rows of one file of a segment that no manifest describes.
+     *
+     * @throws clickledger.core.io.DamagedFileException if it doesn't have the hash that its name says
+     */
+    void scan(String name, byte[] content, RawSegment.Visitor visitor);
+
+    /**
      * Decodes every value of the segment's files.
      *
      * @throws clickledger.core.io.DamagedFileException if a file is not as the segment describes it
