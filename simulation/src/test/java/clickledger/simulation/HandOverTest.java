@@ -36,6 +36,7 @@ import clickledger.core.time.GetClusterTime;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Violation;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -297,6 +298,21 @@ class HandOverTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aParentThatHasLostItsFenceRefusesTheChildsIdsAndHoldsTheSeal(boolean mapWasLogged) {
+        PeriodStatus status = firstPeriodAfterALostFence(mapWasLogged);
+
+        assertThat(status.seal()).isNull();
+        assertThat(status.toString()).contains("click-0 has another record of a hand-over");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the seal after a lost fence")
+    void daysSealAfterAParentHasLostItsFence() {
+        assertThat(firstPeriodAfterALostFence(true).seal())
+                .as("the seal after a lost fence")
+                .isNotNull();
+    }
+
+    private static PeriodStatus firstPeriodAfterALostFence(boolean mapWasLogged) {
         List<Replica> parents = new ArrayList<>();
         HandOverScript script = new HandOverScript(real -> (context, checkpoint) -> {
             Replica replica = real.open(context, checkpoint);
@@ -327,10 +343,8 @@ class HandOverTest {
         script.inspector.ask(PARENT, new AdvanceClock(script.schedule.time().nowMs()));
         script.pass(10_000);
 
-        PeriodStatus status = script.inspector.ask(
+        return script.inspector.ask(
                 ShardId.CONTROL, new GetPeriod(script.world.spec().firstPeriod()));
-        assertThat(status.seal()).isNull();
-        assertThat(status.toString()).contains("click-0 has another record of a hand-over");
     }
 
     @Test
