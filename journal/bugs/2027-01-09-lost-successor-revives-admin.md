@@ -1,4 +1,4 @@
-# A revoked admin token comes back if its successor is lost too (open)
+# A revoked admin token came back if its successor was lost too
 
 **Found by** the independent check of the core in 0.4.1, made by a model, from reading the change that repeats lost revocations. It takes lost history, which is beyond the promises.
 
@@ -8,12 +8,13 @@
 It repeated the revocation of a finance token. But `admin` got 200 on all three nodes, and `status` was healthy. It still did after `ann` had been made again, and after a restart of node 1.
 Two runs showed it, and the second had no finance token and no restart. In the control `ann` was older than the image, and `admin` got 401.
 
-**The cause.** The last operator's token can't be revoked, which is right. But `TokenTable.handle` answers `RevokeAgain` with `DONE` even if its entry is refused when applied.
-So `ShardQuarantine` deletes the history, `TokenCache` forgets the token, and nobody is told. By the code, the same holds for any operator's token that is replaced within a lost history.
-The refused entry also stays in the log, though `TokenTable.revocation` says that none may.
+**The cause.** The last operator's token can't be revoked, which is right. But `TokenTable.handle` answered `RevokeAgain` with `DONE` even if its entry was refused when applied.
+So `ShardQuarantine` deleted the history, `TokenCache` forgot the token, and nobody was told. By the code, the same holds for any operator's token that is replaced within a lost history.
+The refused entry also stayed in the log, though `TokenTable.revocation` says that none may.
 
-**A suggested fix,** not tried. Refuse `RevokeAgain` for the last operator before logging it. Keep that history, have `status` name the token, and repeat it until there is another operator. It must not hold up the other revocations.
+**The fix.** The leader refuses such a revocation before it logs it. The history is then set aside, so `status` fails, and the list names the token until a resend has revoked it.
+A node that has the revocation in memory repeats it at each poll, behind its others, so it takes effect as soon as there is another operator.
 
-**The test** is `known-issues/promises/lost_successor_revives_admin.py`.
+**What is left.** The token works until an operator has made another, since otherwise nobody could. A node with no control replica lists nothing.
 
-**Expected to fail:** `TokenTableTest.theLastOperatorsLostRevocationHoldsOnceThereIsAnother`.
+**The tests** are `LostControlHistoryTest.theLastOperatorsRevocationIsListedUntilThereIsAnother`, `TokenCacheTest.thatOfTheLastOperatorWaitsForAnotherAndHoldsUpNoOther` and `TokenTableTest.theLastOperatorsLostRevocationHoldsOnceThereIsAnother`.

@@ -10,6 +10,9 @@ import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,35 @@ class LostControlHistoryTest {
         inspector.ask(CONTROL, new RuleRequests.Retract(2, "bob"));
         operator.resend();
         assertThat(operator.list()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastOperatorsRevocationIsListedUntilThereIsAnother(boolean checkpointed) {
+        TokenRequests.Create heir = new TokenRequests.Create("heir", Role.OPERATOR, null, "heir's", "test");
+        schedule.loseControlHistory(
+                () -> inspector.ask(CONTROL, new TokenRequests.Create("edge", Role.INGEST, null, "edge's", "test")),
+                () -> {
+                    inspector.ask(CONTROL, heir);
+                    inspector.ask(CONTROL, new TokenRequests.Revoke("edge", "heir", "admin's"));
+                    inspector.ask(CONTROL, new TokenRequests.Revoke(Token.ADMIN, "heir", "admin's"));
+                },
+                checkpointed);
+        assertThat(problems()).contains("the token admin was revoked, but works");
+        assertThat(revoked()).containsExactly("edge");
+
+        inspector.ask(CONTROL, heir);
+        operator.resend();
+
+        assertThat(revoked()).containsExactly(Token.ADMIN, "edge");
+        assertThat(operator.list()).isEmpty();
+    }
+
+    private List<String> revoked() {
+        return inspector.ask(CONTROL, new TokenRequests.ListTokens("", 10)).tokens().stream()
+                .filter(token -> token.revoked() != null)
+                .map(Token::name)
+                .toList();
     }
 
     private String problems() {

@@ -212,7 +212,9 @@ final class ShardQuarantine {
                 shard,
                 "the shard had gone on without writes that it had confirmed, so this node has set aside up to "
                         + missing.rows()
-                        + (shard.equals(ShardId.CONTROL) ? " credits and rules" : " attempts and verdicts"));
+                        + (shard.equals(ShardId.CONTROL)
+                                ? " credits, rules and revocations"
+                                : " attempts and verdicts"));
         return setAside(each);
     }
 

@@ -8,6 +8,7 @@ import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.OrphanScanner;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.DroppedRevocations;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
@@ -25,25 +26,36 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlOrphanScanner implements OrphanScanner {
     /** Nothing undoes a revocation, so none can come too late. It is repeated where another row would be looked for. */
-    private record Revocation(RevokeAgain again) implements Span {
+    private record Revocation(RevokeAgain again, boolean isCommitted) implements Span {
         @Override
         public long rows() {
             return 1;
         }
 
         @Override
-        public boolean isCommitted() {
+        public boolean isProvenByLaterSpans() {
             return false;
         }
 
         @Override
         public CompletableFuture<Presence> findIn(Leader leader) {
-            return leader.ask(again).thenApply(_ -> Presence.SAME_HERE);
+            return leader.ask(again).thenApply(_ -> Presence.SAME_HERE).exceptionally(failure -> {
+                if (Refusal.of(failure).code() != Refusal.Code.CONFLICT) {
+                    throw Refusal.of(failure);
+                }
+                return Presence.OTHER;
+            });
+        }
+
+        @Override
+        public String byHand() {
+            return "the token " + again.name() + " was revoked, but works, since it is the last operator token that"
+                    + " never expires: create another, and resend with that";
         }
 
         @Override
         public List<Request<?>> requests(FileStore files, boolean committed) {
-            return List.of(again);
+            return List.of();
         }
     }
 
@@ -51,8 +63,11 @@ final class ControlOrphanScanner implements OrphanScanner {
     public Optional<Span> decode(byte[] record) {
         Object decoded = Wire.decode(record, Object.class);
         Object change = decoded instanceof ControlContext.Entry entry ? entry.body() : decoded;
-        return (change instanceof RevokeAgain archived ? Optional.of(archived) : DroppedRevocations.inEntry(change))
-                .<Span>map(Revocation::new)
+        if (change instanceof RevokeAgain saved) {
+            return Optional.of(new Revocation(saved, true));
+        }
+        return DroppedRevocations.inEntry(change)
+                .<Span>map(logged -> new Revocation(logged, false))
                 .or(() -> DroppedCredits.in(change))
                 .or(() -> DroppedRule.in(change));
     }

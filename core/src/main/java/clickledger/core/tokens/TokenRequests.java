@@ -35,8 +35,8 @@ public final class TokenRequests {
     public record Revoke(String name, String by, String adminSha256) implements Request<Token> {}
 
     /**
-     * Repeats a revocation that a replica had to drop. It does nothing to a token that was created after it, or to the last
-     * operator's.
+     * Repeats a revocation that a replica had to drop. It does nothing to a token that was created after it. For the last
+     * operator's it fails with {@code CONFLICT}.
      *
      * @param adminSha256 given exactly if the name is the admin token's
      */

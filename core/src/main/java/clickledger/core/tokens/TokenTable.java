@@ -255,6 +255,9 @@ public final class TokenTable implements Concern {
                 : known != null
                         && known.revoked() == null
                         && known.created().atMs() <= again.act().atMs();
+        if (stands && isLastOperator(again.name(), adminSha256)) {
+            throw lastOperator(again.name());
+        }
         return stands ? Optional.of(new Revoked(again.name(), again.act(), adminSha256)) : Optional.empty();
     }
 

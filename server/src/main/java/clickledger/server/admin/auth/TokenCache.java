@@ -9,6 +9,7 @@ import clickledger.cluster.time.ClockStatus;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
@@ -342,6 +343,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                 .anyMatch(voters -> 2 * voters.stream().filter(ids::contains).count() > voters.size());
     }
 
+    /** The last operator's is refused until there is another. It goes to the back, so that it holds up no other. */
     private CompletableFuture<Done> passOnLostRevocations() {
         TokenCopy known = copy;
         while (known.isLoaded() && !lostRevocations.isEmpty()) {
@@ -350,7 +352,14 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                 return shards.callLeader(ShardId.CONTROL, DroppedRevocations.of(token), TIMEOUT_MS)
                         .thenRun(lostRevocations::remove)
                         .thenCompose(_ -> follow())
-                        .thenCompose(_ -> passOnLostRevocations());
+                        .thenCompose(_ -> passOnLostRevocations())
+                        .exceptionally(failure -> {
+                            if (Refusal.of(failure).code() != Refusal.Code.CONFLICT) {
+                                throw Refusal.of(failure);
+                            }
+                            lostRevocations.add(lostRevocations.remove());
+                            return Done.DONE;
+                        });
             }
             lostRevocations.remove();
         }

@@ -186,6 +186,36 @@ class TokenCacheTest {
                 .isNotNull();
     }
 
+    @Test
+    void thatOfTheLastOperatorWaitsForAnotherAndHoldsUpNoOther() throws IOException {
+        cache.close();
+        cache = new TokenCache(shards, List::of, shards.tokenConfig(configDir, adminToken, false), new Clocked());
+        LoneControl before = new LoneControl(FakeCluster.SPEC);
+        LoneControl after = new LoneControl(FakeCluster.SPEC);
+        TokenRequests.Create heir = new TokenRequests.Create("heir", Role.OPERATOR, null, "ab".repeat(32), "admin");
+        Stream.of(before, after).forEach(control -> control.ask(creation("edge", SECRET)));
+        before.ask(heir);
+        before.ask(new TokenRequests.Revoke("admin", "heir", cache.adminSha256()));
+        before.ask(new TokenRequests.Revoke("edge", "heir", cache.adminSha256()));
+        shards.on(ReadChanges.class, (_, read) -> before.ask(read));
+        cache.refresh().join();
+
+        shards.on(ReadChanges.class, (_, read) -> after.ask(read));
+        shards.on(TokenRequests.RevokeAgain.class, (_, again) -> after.ask(again));
+        cache.poll();
+        cache.poll();
+        assertThat(after.ask(new ReadChanges(0, true)).tokens())
+                .filteredOn(token -> token.revoked() != null)
+                .extracting(token -> token.name())
+                .containsExactly("edge");
+
+        after.ask(heir);
+        cache.poll();
+
+        assertThat(after.ask(new ReadChanges(0, true)).tokens())
+                .anyMatch(token -> token.name().equals("admin") && token.revoked() != null);
+    }
+
     /** As after {@code lost-disks-are-gone}. The shard may have gone further than before by the time that the node asks. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 5})

@@ -21,7 +21,6 @@ import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.RevokeAgain;
 import clickledger.core.tokens.TokenTable;
 import clickledger.server.http.FakeCluster;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +122,7 @@ class TokenTableTest {
 
         control.ask(new RevokeAgain("edge", act, null));
         control.ask(new RevokeAgain("admin", act, ADMIN_SHA_256));
-        control.ask(new RevokeAgain("ops", act, null));
+        assertThat(control.send(new RevokeAgain("ops", act, null))).isCompletedExceptionally();
 
         assertThat(control.ask(new ReadChanges(0, true)).tokens())
                 .filteredOn(token -> token.revoked() != null)
@@ -132,7 +131,6 @@ class TokenTableTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the revoked tokens")
     void theLastOperatorsLostRevocationHoldsOnceThereIsAnother() {
         RevokeAgain again = new RevokeAgain("admin", new Token.Act(0, "heir"), ADMIN_SHA_256);
         CompletableFuture<Done> first = control.send(again);
