@@ -18,3 +18,5 @@ A node that has the revocation in memory repeats it at each poll, behind its oth
 **What is left.** The token works until an operator has made another, since otherwise nobody could. A node with no control replica lists nothing.
 
 **The tests** are `LostControlHistoryTest.theLastOperatorsRevocationIsListedUntilThereIsAnother`, `TokenCacheTest.thatOfTheLastOperatorWaitsForAnotherAndHoldsUpNoOther` and `TokenTableTest.theLastOperatorsLostRevocationHoldsOnceThereIsAnother`.
+
+The check's script restarts the node that has the revocation, and runs no resend. On the fix `status` failed and asked for one. With that step added, the token got 401.
