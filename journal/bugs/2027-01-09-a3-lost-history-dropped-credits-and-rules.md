@@ -25,6 +25,6 @@ Entering credits with no operator: like the automatic rescue of clicks, that cha
 - A credit or rule that only a log has is not listed unless some node has reason to suspect a loss. It is kept for 48 h, and `resend` sends the credit.
 
 **Tests.** `LostControlHistoryTest`, `ResentRowsTest.aClickThatHasGrownOldIsBilledOnceAndKeepsItsVoid` and `ForkTest.clicksThatAreOverADayOldAreBilledAsABackfill`.
-`ForkTest.clicksThatAreTooOldToBillStayUntilTheyAreDiscarded` demanded that clicks of 25 h stay unbilled. It now waits 14 days, and demands the same.
+`clicksThatAreTooOldToBillStayUntilTheyAreDiscarded`, in `ForkTest` and `LostMachinesTest`, demanded that clicks of 25 h stay unbilled. It now waits 14 days, and demands the same.
 
 One run on three real nodes lost 20 credits, a rule and 300 clicks to a false word, and the witness returned 30 h later. After a resend each credit and click was there once, and the rule was listed until it had been made again.

@@ -82,14 +82,14 @@ class LostMachinesTest {
     void clicksThatAreTooOldToBillStayUntilTheyAreDiscarded() throws IOException {
         try (ManualCluster cluster = start()) {
             goOnWithoutTheWitness(cluster, 1);
-            cluster.setClock(NOON.plus(Duration.ofHours(25)));
+            cluster.setClock(NOON.plus(Duration.ofDays(14).plusHours(1)));
             cluster.local().node(2).start(QuickStart.NODE);
             Path directory = cluster.local().directory();
             eventually().until(() -> Command.run(directory, "status").out().contains("node 2 has set aside rows"));
 
             Command resend = Command.run(directory, "set-aside", "resend");
             assertThat(resend.exitCode()).isOne();
-            assertThat(resend.out()).contains("300 attempts were over 24 h old");
+            assertThat(resend.out()).contains("300 attempts were too old to bill");
             assertThat(Command.run(directory, "set-aside", "discard", "2", "7").err())
                     .contains("node 2 lists nothing with the id 7");
             JsonNode listed =
