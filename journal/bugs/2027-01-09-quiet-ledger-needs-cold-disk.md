@@ -1,4 +1,4 @@
-# One quiet ledger shard makes spend and the feed need an old file (open)
+# One quiet ledger shard made spend and the feed need an old file
 
 **Found by** the independent check of the fixes for disks and backups in 0.4.1, made by a model, from reading the fix of [K124](2027-01-09-k124-cursors-skip-after-lost-history.md). That fix brought it in.
 Nothing is lost, and no answer is wrong.
@@ -14,6 +14,10 @@ That happened on one node whose cold files were deleted, and on three whose cold
 **The cause.** A cursor now has a digest of its last publish. `View.markOf` makes that from the publish's record, which it reads from the run's file.
 So each page of the feed or of spend reads the newest run of every shard, however old that is, and one shard's failure fails the page. By the code, `feed?since=` likewise needs the run before its first entry.
 
-**A fix, not tried.** Keep the digest of each run's last publish in its summary, which the checkpoint has.
+**The fix.** A publish that can't be read has no digest, and the page goes on without that check, as it did in 0.4.0. A feed cursor keeps its digest meanwhile, so a later page checks it.
 
-**Tests.** `LedgerReplicaTest.aQuietShardGivesALaterDaysSpendAndTheFeedsEndWithoutItsFiles` is expected to fail. `known-issues/operator/quiet_ledger_needs_cold_disk.py` shows it on real nodes.
+**Not chosen.** Keeping the digest in the run's summary changes the checkpoint, which takes a logged entry.
+
+**What is left.** A cursor into a lost history passes if its publish can't be read just then. A page still tries the file, so it waits for a bucket that hangs if a shard has been quiet until its runs were offloaded. Both follow from the code.
+
+**Test.** `LedgerReplicaTest.aQuietShardGivesALaterDaysSpendAndTheFeedsEndWithoutItsFiles`.

@@ -27,4 +27,9 @@ public record PublishMark(long publish, int digest) {
         publish.links().forEach(link -> crc.update(link.hash().getBytes(UTF_8)));
         return new PublishMark(publish.number(), (int) (1 + crc.getValue() % DIGESTS));
     }
+
+    /** Of two marks of one number. */
+    public boolean differsFrom(PublishMark other) {
+        return digest != 0 && other.digest != 0 && digest != other.digest;
+    }
 }

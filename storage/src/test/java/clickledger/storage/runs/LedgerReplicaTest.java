@@ -35,7 +35,6 @@ import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.testkit.KnownIssue;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -155,7 +154,6 @@ class LedgerReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a read that needs no old entry")
     void aQuietShardGivesALaterDaysSpendAndTheFeedsEndWithoutItsFiles() {
         send(NOON_MS + 1, CLICK);
         String end = shard.call(new EntryReads.ReadFeed(Page.first(10))).nextCursor();

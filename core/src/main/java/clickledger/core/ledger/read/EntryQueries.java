@@ -22,11 +22,11 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
 public final class EntryQueries {
@@ -82,21 +82,24 @@ public final class EntryQueries {
                 after = Place.of(found.getLast());
             }
         }
-        String next = feedCursor(view, done, sliceEnd, after, marks || cursor[6] != 0);
+        // A digest that could not be checked stays, so that a later page checks it.
+        boolean keepsDigest = sliceEnd == cursor[1] && cursor[6] != 0;
+        long digest = keepsDigest
+                ? cursor[6]
+                : marks || cursor[6] != 0 ? view.markOf(sliceEnd).digest() : 0;
+        String next = feedCursor(done, sliceEnd, after, digest);
         return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
     }
 
     public static EntryReads.FeedStart feedStart(View view, long sinceMs, boolean marks) {
         long done = firstPublish(view, 1, number -> view.runOf(number).recordedAtMs(number) >= sinceMs) - 1;
-        return new EntryReads.FeedStart(feedCursor(view, done, done, Place.START, marks));
+        return new EntryReads.FeedStart(
+                feedCursor(done, done, Place.START, marks ? view.markOf(done).digest() : 0));
     }
 
-    private static String feedCursor(View view, long done, long sliceEnd, Place after, boolean marks) {
-        LongStream place =
-                LongStream.of(done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision());
-        LongStream digest =
-                marks && sliceEnd > 0 ? LongStream.of(view.markOf(sliceEnd).digest()) : LongStream.empty();
-        return FEED_CURSORS.encode(LongStream.concat(place, digest).toArray());
+    private static String feedCursor(long done, long sliceEnd, Place after, long digest) {
+        long[] numbers = {done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision(), digest};
+        return FEED_CURSORS.encode(digest == 0 ? Arrays.copyOf(numbers, numbers.length - 1) : numbers);
     }
 
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {

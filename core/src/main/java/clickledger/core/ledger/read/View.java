@@ -1,5 +1,6 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.PublishMark;
 import clickledger.core.ledger.store.MergedCursor;
@@ -7,6 +8,7 @@ import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.replica.Refusal;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +40,20 @@ public record View(List<SortedRun> runs, long watermarkMs) {
         return runs.get(low);
     }
 
+    /** It has no digest if the run can't be read. A quiet shard's may be on a cold disk that is away, and today's reads must not need that. */
     public PublishMark markOf(long publish) {
-        return publish == 0 ? PublishMark.NONE : PublishMark.of(runOf(publish).publish(publish));
+        try {
+            return publish == 0
+                    ? PublishMark.NONE
+                    : PublishMark.of(runOf(publish).publish(publish));
+        } catch (DamagedFileException | UncheckedIOException | Refusal _) {
+            return new PublishMark(publish, 0);
+        }
     }
 
     /** Refuses a cursor that rests on a publish which this ledger doesn't have. */
     public void require(PublishMark mark) {
-        if (mark.publish() > lastPublish()
-                || (mark.digest() != 0 && !markOf(mark.publish()).equals(mark))) {
+        if (mark.publish() > lastPublish() || (mark.digest() != 0 && mark.differsFrom(markOf(mark.publish())))) {
             throw new Refusal(
                     Refusal.Code.INVALID, "cursor is from a history that this ledger has lost; start again without it");
         }
