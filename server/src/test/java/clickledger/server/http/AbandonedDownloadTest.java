@@ -46,7 +46,7 @@ class AbandonedDownloadTest {
             long left;
             do {
                 left = unread.getCount();
-            } while (!unread.await(2, TimeUnit.SECONDS) && unread.getCount() < left);
+            } while (!unread.await(10, TimeUnit.SECONDS) && unread.getCount() < left);
 
             assertThat(unread.getCount()).as("all pages were read for nobody").isPositive();
         }
