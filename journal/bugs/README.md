@@ -28,21 +28,22 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`restore --dir` deleted folders that no restore had written](2027-01-08-restore-deletes-what-it-did-not-write.md)
 - [`restore --dir` replaced an earlier restore before it had checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
 - [`restore --dir` could not be repeated if it was stopped while it wrote the nodes' folders](2027-01-08-restore-stopped-while-writing-folders.md)
-- [A backup under load may start over again and again (open)](2027-01-09-a10-backups-start-over-under-load.md)
-- [Damage to an older snapshot shows only in a restore (open)](2027-01-09-a7-older-snapshots-rot-unseen.md)
-- [Two backups at once can leave a bucket's snapshot without a file (open)](2027-01-09-a8-late-delete-spoils-a-snapshot.md)
-- [Each backup asks the bucket for every file of 62 days, one at a time (open)](2027-01-09-backup-asks-for-every-old-file.md)
+- [A backup under load started over again and again](2027-01-09-a10-backups-start-over-under-load.md)
+- [Damage to an older snapshot showed only in a restore](2027-01-09-a7-older-snapshots-rot-unseen.md)
+- [A late delete could leave a bucket's snapshot without a file](2027-01-09-a8-late-delete-spoils-a-snapshot.md)
+- [Each backup asked the bucket for every file of 62 days, one at a time](2027-01-09-backup-asks-for-every-old-file.md)
 - [A backup takes a bucket's 403 for damage](2027-01-09-backup-takes-403-for-damage.md)
 - [One wrong answer of a bucket deleted a sound snapshot](2027-01-09-k112-one-wrong-answer-deletes-a-snapshot.md)
 - [A paused backup took a pruned number, and displaced a day's snapshot](2027-01-09-k113-paused-backup-takes-a-pruned-number.md)
 - [One fault of a bucket ended a restore or a backup](2027-01-09-k116-restore-gives-up-at-one-fault.md)
 - [A second restore tripped over what the first had left](2027-01-09-k117-second-restore-trips-over-the-first.md)
-- [A backup stops a quiet shard's only warm replica (open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
+- [A backup stopped a quiet shard's only warm replica (partly open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
 - [`found` accepted a restore that never ended](2027-01-09-unfinished-restore-is-founded.md)
 - [Expired keys still ended a restore, if it asked for a size first](2027-01-09-expired-keys-end-restore.md)
 - [A file that the store knows to be damaged was never copied again](2027-01-09-rotten-object-stops-backups.md)
-- [Keys that are renewed in two writes end a restore (open)](2027-01-09-half-renewed-keys-end-restore.md)
+- [Keys that are renewed in two writes ended a restore](2027-01-09-half-renewed-keys-end-restore.md)
 - [One wrong listing of a bucket deleted a sound snapshot](2027-01-09-wrong-listing-deletes-snapshot.md)
+- [A backup waited for a node that was paused under it](2027-01-09-backup-waits-for-a-paused-node.md)
 
 ## Changing the nodes
 
@@ -73,7 +74,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [K127: one lost file of a sealed day prevented all growth](2027-01-09-k127-lost-file-blocks-growth.md)
 - [K129: undoing `nodes add --shards` grew the old nodes past the limit](2027-01-09-k129-undone-addition-still-grows.md)
 - [The chart's disruption budget let two of three nodes be evicted](2027-01-09-k140-budget-allows-two-evictions.md)
-- [After a growth, the manual's SQL repeats each older verdict (open)](2027-01-09-k144-sql-repeats-inherited-verdicts.md)
+- [After a growth, the manual's SQL repeated each older verdict](2027-01-09-k144-sql-repeats-inherited-verdicts.md)
 - [A growth past a lost file stopped all sealing (open for files of attempts)](2027-01-09-growth-past-lost-file-stops-seals.md)
 - [A growth that was stopped still added a shard](2027-01-09-stopped-growth-goes-on.md)
 
@@ -113,14 +114,14 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A read-only cold disk kept a ledger replica from starting](2027-01-08-read-only-cold-disk-stops-a-ledger.md)
 - [While the cold disk hung, an idle click shard held up every rule](2027-01-08-rules-wait-for-a-cold-mark.md)
 - [Offloading under faults: two ways to lose a file, and two smaller bugs](2027-01-09-offloading-under-faults.md)
-- [A quiet shard's new replica replays an offloaded day (open)](2027-01-09-a29-new-replica-replays-an-offloaded-day.md)
-- [An offload bucket that loses objects looks healthy for a month (open)](2027-01-09-a9-lost-objects-go-unseen.md)
-- [`status` calls a new bucket full while it lacks files (open)](2027-01-09-k114-bucket-called-full.md)
-- [Below twice `disk.reserve`, offloaded days can't be read, and sealing can stop (open)](2027-01-09-k115-low-disk-stops-offloaded-reads.md)
-- [With hung buckets, a read of an old day blocks yesterday's (open)](2027-01-09-k118-old-reads-block-recent-ones.md)
+- [A quiet shard's new replica replays an offloaded day (open, but only after a leap of 64 days)](2027-01-09-a29-new-replica-replays-an-offloaded-day.md)
+- [An offload bucket that lost objects looked healthy for a month](2027-01-09-a9-lost-objects-go-unseen.md)
+- [`status` called a new bucket full while it lacked files](2027-01-09-k114-bucket-called-full.md)
+- [Below twice `disk.reserve`, offloaded days could not be read, and sealing stopped](2027-01-09-k115-low-disk-stops-offloaded-reads.md)
+- [With hung buckets, a read of an old day blocked yesterday's](2027-01-09-k118-old-reads-block-recent-ones.md)
 - [A copy between buckets had uneven parts](2027-01-09-k120-uneven-parts.md)
 - [K128: a new shard's cold days stayed on the data disk](2027-01-09-k128-inherited-days-stay-hot.md)
-- [One lost file of a sealed day stops all offloading for good (open)](2027-01-09-lost-file-stops-offloading.md)
+- [One lost file of a sealed day stopped all offloading for good](2027-01-09-lost-file-stops-offloading.md)
 
 ## Files, clients and commands
 
@@ -185,11 +186,12 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Dead letters expired before the time to backfill them was over](2027-01-09-k132-dead-letters-expire.md)
 - [Overlong ids kept a file's good voids from being sent](2027-01-09-k133-long-ids-spoil-other-voids.md)
 - [Pages of credits and abandoned journals took other reads' room](2027-01-09-k136-credit-pages-and-abandoned-journals.md)
-- [Small wrong answers of the commands (open)](2027-01-09-k145-small-wrong-answers.md)
+- [Small wrong answers of the commands](2027-01-09-k145-small-wrong-answers.md)
 - [After a lost answer, `credits send` said that it had credited nothing](2027-01-09-lost-answer-credits-nothing.md)
 - [One row that was too long for a proxy stopped `import`](2027-01-09-one-long-row-stops-import.md)
 - [On a slow path, the Kafka sink started a batch over for ever](2027-01-09-sink-starts-over-for-ever.md)
 - [Behind a TCP balancer, a busy Java client kept its connections to a cut-off node](2027-01-09-busy-client-keeps-a-cut-off-node.md)
+- [Lost history dropped credits and rules in silence, and a resend left old clicks unbilled](2027-01-09-a3-lost-history-dropped-credits-and-rules.md)
 
 ## Lost history and founding
 
@@ -318,15 +320,20 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A node that has just started can take over 5 s to answer a write (open)](2027-01-09-a32-slow-answers-after-a-start.md)
 - [A second cluster silenced `BackupBehind`, and a storing replica lagged unseen](2027-01-09-k143-alerts-miss-two-lags.md)
 - [Setting `state.dir` a second time loses the roster and the founding](2027-01-09-state-dir-again-loses-state.md)
-- [`status` doesn't name the lost files that keep a shard from starting (open)](2027-01-09-status-hides-files-that-stop-a-shard.md)
+- [`status` didn't name the lost files that kept a shard from starting](2027-01-09-status-hides-files-that-stop-a-shard.md)
 - [A torn last sector of the log ended a shard](2027-01-09-torn-sector-ends-shard.md)
 - [A killed local node counted as ended too soon, and was not started again](2027-01-09-killed-node-counted-as-ended.md)
 - [The image, the chart and `credentials=role` have never run for real (open)](2027-01-09-a42-chart-and-roles-never-ran.md)
-- [A revoked admin token comes back if its successor is lost too (open)](2027-01-09-lost-successor-revives-admin.md)
+- [A revoked admin token came back if its successor was lost too](2027-01-09-lost-successor-revives-admin.md)
 - [The manual contradicted itself in fifteen places](2027-01-09-manual-contradicted-itself.md)
 - [One planted bug was caught only by lucky seeds](2027-01-09-planted-bug-rested-on-lucky-seeds.md)
 - [After a long stop, the Kafka sink's quiet partitions made its busy ones too old](2027-01-09-quiet-partitions-age-busy-ones.md)
 - [A portal key on an unknown curve kept a node from starting](2027-01-09-unknown-curve-stops-node.md)
+- [After a true `nodes trust`, writes that were cut short looked lost](2027-01-09-a16-cut-short-writes-look-lost.md)
+- [A resend skipped the archive files of a replica whose checkpoint was damaged](2027-01-09-a4-resend-skipped-unlisted-files.md)
+- [A binary line at the start of a batch stopped a shipper for good](2027-01-09-binary-line-stops-a-shipper.md)
+- [A long preview of a rule competed with its own first try, and failed](2027-01-09-long-preview-competes-with-itself.md)
+- [One quiet ledger shard made spend and the feed need an old file](2027-01-09-quiet-ledger-needs-cold-disk.md)
 
 ## Seals and audits
 
@@ -351,7 +358,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`export` asked only seven of nine replicas](2027-01-08-export-asks-seven-of-nine.md)
 - [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
 - [A credit that the leader enters twice stops all sealing (open)](2027-01-09-a22-credit-entered-twice-stops-sealing.md)
-- [One lost manifest stops sealing (open)](2027-01-09-a23-lost-manifest-stops-sealing.md)
+- [One lost manifest stopped sealing (fixed while the day's files are on the nodes)](2027-01-09-a23-lost-manifest-stops-sealing.md)
 - [A period's conflicts could get 503 for minutes, or for ever](2027-01-09-a30-conflicts-are-recounted-for-ever.md)
 - [A day with many long credits could not be exported](2027-01-09-k134-long-credits-cannot-be-exported.md)
 - [`sources.csv` could fill the data disk, or get 500](2027-01-09-k135-sources-csv-has-no-budget.md)
@@ -434,7 +441,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A digest gained a field, and a node could not upgrade beside 0.3.0](2027-01-09-digest-gained-a-field.md)
 - [All fixes of 0.3.0](fixed-in-0.3.0.md)
 - [A node of format 1 that missed the upgrade is not told of its removal (open)](2027-01-09-a41-old-node-never-hears-of-its-removal.md)
-- [0.3.0 and later releases differ past an id's 200th verdict (open)](2027-01-09-k138-releases-differ-past-200-verdicts.md)
+- [0.3.0 and later releases differed past an id's 200th verdict](2027-01-09-k138-releases-differ-past-200-verdicts.md)
 - [`upgrade finish` answered early, and 0.3.0's `verify` refused a new export of its own seal](2027-01-09-k139-finish-and-old-verify.md)
 - [The way back to 0.3.0 hides the rows of a lost history](2027-01-09-way-back-hides-rescued-rows.md)
 
@@ -486,7 +493,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`--retract` overlooked a waiting void if its id had had a click before](2027-01-08-waiting-void-of-a-reused-id.md)
 - [Three wrong values around verdict runs are not mended cleanly](2027-01-08-wrong-values-in-verdict-runs.md)
 - [A rule didn't void again what its review had retracted](2027-01-09-a14-review-ignores-a-later-backfill.md)
-- [After a rebuild of its verdicts, a shard falsely answers `void_came_later` (open)](2027-01-09-a15-false-void-came-later.md)
+- [After a rebuild of its verdicts, a shard falsely answered `void_came_later`](2027-01-09-a15-false-void-came-later.md)
 - [Two rules on a hung cold disk delayed all others](2027-01-09-a25-hung-rules-delay-the-others.md)
 - [A void whose search takes over an hour is never answered (open)](2027-01-09-a26-hour-long-search-is-never-answered.md)
 - [A rule with a limit can trail by minutes, or fail (open)](2027-01-09-a40-rules-with-a-limit-trail.md)
@@ -500,4 +507,6 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [K100: backfilled clicks escaped all rules](2027-01-09-k100-backfill-escapes-rules.md)
 - [K101: after a backfill, a preview named other clicks than its voids](2027-01-09-k101-preview-after-a-backfill.md)
 - [A gap's replay lost a void that had no event time](2027-01-09-step-loses-replayed-void.md)
-- [A retracted rule keeps its voids after lost history (open)](2027-01-09-retracted-rule-keeps-its-voids.md)
+- [A retracted rule kept its voids after lost history](2027-01-09-retracted-rule-keeps-its-voids.md)
+- [A void that was replayed in a gap took the other click of a reused id](2027-01-09-replayed-void-takes-other-click.md)
+- [A void missed a duplicate that was stored just before its search began](2027-01-09-search-answers-for-later-than-asked.md)
