@@ -1,0 +1,20 @@
+# A restore leaves out a file that only its backup has (open)
+
+**Found by** the independent check of offloading and backups, made by a model, from reading [the fix that offloads past a lost file](2027-01-09-lost-file-stops-offloading.md). That fix brought it in.
+It takes a file that all replicas have lost, and that nobody has put back by the time its day is offloaded. No click is lost while the backup's folder is kept.
+
+**The promise.** A restore copies the snapshot's files or names them in `lost_files`, and the new cluster has the same seals and archive (`docs/backup.md`).
+Backups leave out only files that both buckets have (`docs/retention.md`).
+
+**How it shows.** Three nodes lost a day's file of attempts after a backup had copied it. The day was offloaded without it. The next backup to the same folder exited with 0, and so did the restore,
+with no lost files, though it left the sound copy in the folder. The new cluster could not export that day. After one retraction of a void of that day it sealed nothing, since its recount has no index and needs the file.
+Its `status` names the file. Putting the backup's copy into a bucket, as the runbook of `OffloadCopiesMissing` says, mended both within 15 s.
+
+It showed in 2 of 2 runs. It passes if the last backup is taken before the day is due, and on 0.4.0, which does not offload that day.
+
+**The cause.** `ShardBackup.leavesOut` and `Restore` go by `Offloaded`'s period alone, and don't look at `scrub().lost()`. So the only sound copy is in no snapshot. By the code it is no longer scrubbed either,
+and the manual invites the operator to give up that folder for a new prefix.
+
+**Suggested fix,** not tried. Count no file on the scrub's list of lost files as offloaded, for backups and restores. The list is bounded, so let offloading wait while it is full.
+
+**The script** is `known-issues/buckets/restore_leaves_out_file_in_no_bucket.py`. There is no Java test yet.
