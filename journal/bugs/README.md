@@ -44,6 +44,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Keys that are renewed in two writes ended a restore](2027-01-09-half-renewed-keys-end-restore.md)
 - [One wrong listing of a bucket deleted a sound snapshot](2027-01-09-wrong-listing-deletes-snapshot.md)
 - [A backup waited for a node that was paused under it](2027-01-09-backup-waits-for-a-paused-node.md)
+- [One cut answer, or throttling at its start, still ends a restore (open)](2027-01-09-cut-404-ends-a-restore.md)
+- [A restore leaves out a file that only its backup has (open)](2027-01-09-restore-leaves-out-a-file-in-no-bucket.md)
 
 ## Changing the nodes
 
@@ -334,6 +336,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A binary line at the start of a batch stopped a shipper for good](2027-01-09-binary-line-stops-a-shipper.md)
 - [A long preview of a rule competed with its own first try, and failed](2027-01-09-long-preview-competes-with-itself.md)
 - [One quiet ledger shard made spend and the feed need an old file](2027-01-09-quiet-ledger-needs-cold-disk.md)
+- [A resend bills a duplicate (open)](2027-01-09-resend-bills-a-duplicate.md)
+- [A lost revocation is not repeated after `token reset-admin` (open)](2027-01-09-reset-admin-is-no-operator.md)
 
 ## Seals and audits
 
@@ -510,3 +514,4 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A retracted rule kept its voids after lost history](2027-01-09-retracted-rule-keeps-its-voids.md)
 - [A void that was replayed in a gap took the other click of a reused id](2027-01-09-replayed-void-takes-other-click.md)
 - [A void missed a duplicate that was stored just before its search began](2027-01-09-search-answers-for-later-than-asked.md)
+- [The list of lost rules asks for one that was retracted (open)](2027-01-09-list-asks-for-a-retracted-rule.md)
