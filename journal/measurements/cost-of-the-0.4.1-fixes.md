@@ -39,7 +39,7 @@ The median p99 of reads, 10.72 ms, is 0.26 ms above the parent's range, and the 
 
 The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.4.0, so no difference is shown.
 The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
-The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, and under 1.5 s in every other run on this page.
+The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page.
 
 ## Filling each sync's block: 403fa124 against its parent, cbcb52f6
 
@@ -86,6 +86,19 @@ and the fix's own runs differ by 2.4 µs.
 | fix | 29884 | 15.71 | 6.18 | 13.02 | 21.52 | 10.90 |
 
 The fix's medians, 14.39 µs and a p99 of 13.02 ms, lie within the parent's ranges, so no cost is shown.
+
+## Keeping a shipper's answer small: 1c7d3697 against its parent, 80c375ea
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 18342 | 14.46 | 5.84 | 12.67 | 18.37 | 8.57 |
+| fix | 20928 | 14.82 | 6.06 | 12.58 | 17.97 | 10.85 |
+| parent | 4830 | 15.36 | 6.00 | 12.56 | 36.93 | 8.32 |
+| fix | 27660 | 14.07 | 5.87 | 11.94 | 15.86 | 8.79 |
+| parent | 25570 | 16.36 | 6.64 | 16.91 | 21.49 | 11.02 |
+| fix | 32381 | 16.01 | 6.45 | 13.18 | 20.45 | 9.04 |
+
+The fix's medians, 14.82 µs and a p99 of 12.58 ms, lie within the parent's ranges, so no cost is shown.
 
 ## Not timed
 
