@@ -39,7 +39,7 @@ The median p99 of reads, 10.72 ms, is 0.26 ms above the parent's range, and the 
 
 The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.4.0, so no difference is shown.
 The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
-The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page.
+The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page but the last two.
 
 ## Filling each sync's block: 403fa124 against its parent, cbcb52f6
 
@@ -100,10 +100,38 @@ The fix's medians, 14.39 µs and a p99 of 13.02 ms, lie within the parent's rang
 
 The fix's medians, 14.82 µs and a p99 of 12.58 ms, lie within the parent's ranges, so no cost is shown.
 
+## Checking signed tokens off the network threads: 36af4f96 against its parent, 64fae70c
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 29616 | 14.44 | 5.91 | 12.72 | 17.45 | 8.38 |
+| fix | 22180 | 15.55 | 6.14 | 13.60 | 20.54 | 8.99 |
+| parent | 16019 | 14.32 | 5.87 | 12.82 | 19.61 | 7.84 |
+| fix | 21135 | 15.04 | 6.03 | 13.21 | 18.51 | 8.71 |
+| parent | 5792 | 14.21 | 5.80 | 11.72 | 14.36 | 8.27 |
+| fix | 4506 | 14.22 | 5.72 | 12.48 | 16.06 | 8.81 |
+
+The fix's medians, 15.04 µs and a p99 of 13.21 ms, are 5% and 4% above the parent's, and outside its ranges. The ranges overlap, so this may be noise.
+The p99 of reads was higher in every run of the fix than in any of the parent, with medians of 8.81 ms against 8.27.
+
+## The fixes together, later: 329eef01 against 0.4.0, 483bcf3a
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms | disk, bytes a click |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 13821 | 13.61 | 5.94 | 13.53 | 25.86 | 11.39 | 203.9 |
+| fixes | 30856 | 14.97 | 6.13 | 13.19 | 18.99 | 9.32 | 214.1 |
+| 0.4.0 | 23797 | 14.45 | 6.00 | 12.66 | 18.53 | 10.04 | 203.8 |
+| fixes | 32105 | 14.90 | 6.13 | 12.78 | 16.15 | 10.61 | 214.1 |
+| 0.4.0 | 9110 | 17.86 | 6.77 | 15.17 | 30.05 | 10.36 | 203.7 |
+| fixes | 18500 | 18.38 | 6.76 | 15.13 | 26.13 | 11.42 | 218.7 |
+
+The fixes take 5% more disk. Their other medians, among them 14.97 µs against 14.45 and a p99 of 13.19 ms against 13.53, lie within the ranges of 0.4.0.
+The last pair, in which the cores waited 2.4 s and 1.6 s for the host's, widens those ranges. The fixes took 3 to 10% more CPU in each pair, so a cost of that size is not ruled out.
+
 ## Not timed
 
 A comparison takes about eight minutes, and time ran out before these:
 
 - Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are timed only together with the rest.
-- Every commit after ed185dae that has no table here.
+- Every commit after 329eef01.
 - The highest rate, and the cases that the fixes are for: this traffic has no backfill, gap in time, growth or fault.
