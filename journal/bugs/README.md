@@ -386,6 +386,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Tests let go of ports that they still needed](2027-01-08-tests-let-go-of-their-ports.md)
 - [The test of a leader that cannot write its statement rested on its seed](2027-01-09-pinned-test-of-a-failing-statement.md)
 - [A test deleted a file that one replica then wrote again](2027-01-09-test-lost-a-file-that-a-replica-rewrote.md)
+- [A test deleted the folder of a recount that had yet to end](2027-01-09-test-deleted-a-running-recounts-folder.md)
 
 ## The console
 

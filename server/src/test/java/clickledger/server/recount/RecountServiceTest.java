@@ -79,6 +79,7 @@ class RecountServiceTest {
     private volatile Consumer<String> onOpen = _ -> {};
     private volatile BooleanSupplier isWarming = () -> false;
     private volatile long archivedThroughMs = CUT_MS;
+    private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     private DiskFileStore store;
     private RecountService service;
     private Path scratch;
@@ -94,6 +95,11 @@ class RecountServiceTest {
     @AfterEach
     void stop() {
         service.close();
+        // Closing only interrupts them, and until they end they may write to the folder that is about to be deleted.
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> Thread.getAllStackTraces().keySet().stream()
+                        .filter(thread -> thread.getName().startsWith("recount"))
+                        .allMatch(earlierThreads::contains));
         store.close();
     }
 
