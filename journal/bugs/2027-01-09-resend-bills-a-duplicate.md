@@ -1,4 +1,4 @@
-# A resend bills a duplicate (open)
+# A resend bills a duplicate
 
 **Found by** the independent check of the fixes for lost history in 0.4.1, made by a model. It compared 1,511 ids' counts before a loss with those after `set-aside resend`.
 It takes lost history, which is beyond the promises, and an id whose attempts differ in `event_time`, or lie over a day apart. The double bill came with the fix that resends old clicks as a backfill.
@@ -23,7 +23,19 @@ The first also showed on the invoices, as 100 clicks for 200. By the code, a voi
 `SameClick` then compares the duplicate with a backfilled attempt that is over a horizon from it, and finds no repeat. The other way round, two clicks whose times are near become one.
 And all resent rows get about the same stamp, so a void with no time reaches clicks that were out of its reach.
 
-**A suggested fix,** not tried. Judge the lost rows by their first stamps before sending any. Send only the clicks, give each void the time of the click that it took, and leave out one that had expired.
-A click that would be taken for another's duplicate must be reported, and keep the folder.
+One more case came from reading the code. A duplicate is left out, so a later duplicate that only it linked to the click looked new: a click at 0, and retries with fresh times at 23 and 46.
 
-**The test** is `known-issues/operator/resend_bills_duplicate.py`, with `--reused` for the two clicks. It has no `@KnownIssue` test.
+**The fix.** A resend refuses where it can't be sure. It names the first five such rows in the list and all in the log, keeps the folder, and exits with 1.
+
+- `SameClick` calls a row known only if that holds for every first stamp that the shard's attempt can have had. Otherwise an attempt of its id within three horizons of event time puts it in doubt.
+  It looks back two horizons, since a chain of duplicates that goes further has a link there. The node then holds back that id's later attempts and voids.
+- `VoidedClick` gives a void with no time only a click that it surely reached. If there is none, and its wait is over or the id has another click, it is refused. The node tries it once more at the end, since its click may come later in the history.
+
+So the table's first and last cases bill one click and list the other. They are not exact, but nothing is billed twice, and nothing is dropped in silence.
+
+**Why not exact.** Judging all rows by their first stamps needs the ids of a whole lost history in one node's memory, and was not tried. And the rules can't store the first case: once one of two clicks with near times is a backfill, the other is its duplicate.
+
+**A wrong guess.** The first version also compared a row with earlier rows of its request that were left out. That called a link known which had to be in doubt, so the chain went on in the next request.
+
+**The tests** are five in `ResentRowsTest`, from `aSecondAttemptWithAnotherTimeIsKnownOrRefused` on, and `DoubtfulRowsTest`. On real nodes the finder's script billed 100 for 100, also with its control.
+With `--reused` it demands 200, and got 100 billed and 100 listed. The script is deleted, and that case is in `ResentRowsTest`.

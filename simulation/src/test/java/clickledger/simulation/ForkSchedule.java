@@ -403,6 +403,13 @@ final class ForkSchedule {
         });
     }
 
+    /** The same for the first click shard. */
+    void loseClickHistory(Runnable before, Runnable losing) {
+        awaitReady(world.nodes());
+        before.run();
+        forget(ShardId.click(0), losing);
+    }
+
     World world() {
         return world;
     }

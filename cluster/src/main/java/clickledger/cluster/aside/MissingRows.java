@@ -3,23 +3,28 @@ package clickledger.cluster.aside;
 import clickledger.cluster.aside.SetAside.Resent;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.credits.CreditRequests.Outcomes;
 import clickledger.core.fraud.Rule;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Presence;
 import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What its shard lacks of a dropped history, which for a click shard is the end. It runs on the node's loop. */
@@ -28,6 +33,8 @@ final class MissingRows {
     private static final int CONCLUSIVE_ENDS = 4;
 
     private static final int MAX_TOLD_BY_HAND = 20;
+
+    private static final Resent LEFT_OUT = new Resent(0, 0, 0, 1);
 
     private record Missing(
             Source<Span> source,
@@ -42,6 +49,11 @@ final class MissingRows {
 
     /** Those before {@link #spans} that the shard seems to have. */
     private final Deque<Missing> alike = new ArrayDeque<>();
+
+    private final DoubtfulRows doubtful = new DoubtfulRows();
+
+    /** Voids that the shard could not place. Their clicks may be further on in the history. */
+    private final Deque<RescuedVerdicts> tryLast = new ArrayDeque<>();
 
     private boolean isAtLastSpan = true;
     private boolean hasFoundAll;
@@ -100,13 +112,18 @@ final class MissingRows {
         return resent;
     }
 
+    DoubtfulRows doubtful() {
+        return doubtful;
+    }
+
     /** In their order, since the first attempt of an id is its click. */
     CompletableFuture<?> resend() {
         return Steps.drain(
-                new ArrayDeque<>(spans),
-                span -> read(() -> history.requests(span.source().read(), span.committed()))
-                        .thenCompose(
-                                requests -> Steps.drain(new ArrayDeque<>(requests.orElse(List.of())), this::send)));
+                        new ArrayDeque<>(spans),
+                        span -> read(() -> history.requests(span.source().read(), span.committed()))
+                                .thenCompose(requests ->
+                                        Steps.drain(new ArrayDeque<>(requests.orElse(List.of())), this::send)))
+                .thenCompose(_ -> Steps.drain(tryLast, voids -> send(voids, true)));
     }
 
     private CompletableFuture<?> stepBack() {
@@ -157,21 +174,14 @@ final class MissingRows {
     }
 
     private CompletableFuture<?> send(Request<?> request) {
-        Request<?> wanted = request;
-        if (request instanceof RescuedVerdicts all) {
-            // The rule may be lost or retracted, and then nothing would withdraw its void.
-            RescuedVerdicts some =
-                    all.only(row -> !row.isVoid() || Rule.idOf(row.verdict().author()) == null);
-            resent = resent.plus(
-                    new Resent(0, 0, 0, all.rows().size() - some.rows().size()));
-            wanted = some;
+        if (request instanceof RescuedAttempts attempts) {
+            return send(attempts);
         }
-        return leader.ask(wanted).thenAccept(answer -> {
-            if (answer instanceof Stored stored) {
-                for (int row = 0; row < stored.statuses().length; row++) {
-                    resent = resent.plus(outcome(stored, row));
-                }
-            } else if (request instanceof CreditRequests.Store credits && answer instanceof Outcomes outcomes) {
+        if (request instanceof RescuedVerdicts verdicts) {
+            return send(verdicts, false);
+        }
+        return leader.ask(request).thenAccept(answer -> {
+            if (request instanceof CreditRequests.Store credits && answer instanceof Outcomes outcomes) {
                 resent = resent.plus(
                         new Resent(credits.count() - outcomes.notAccepted().size(), 0, 0, 0));
                 outcomes.notAccepted().forEach(credit -> resent = resent.plus(outcome(credit)));
@@ -181,10 +191,70 @@ final class MissingRows {
         });
     }
 
+    private CompletableFuture<?> send(RescuedAttempts all) {
+        List<Attempt> attempts = all.toAttempts();
+        List<Attempt> rows = new ArrayList<>();
+        LongStream.Builder stampsMs = LongStream.builder();
+        for (int row = 0; row < attempts.size(); row++) {
+            if (doubtful.hasAttemptOf(attempts.get(row).clickId())) {
+                // It may repeat that attempt, which the shard knows nothing of.
+                resent = resent.plus(LEFT_OUT);
+                doubtful.add(attempts.get(row));
+            } else {
+                rows.add(attempts.get(row));
+                stampsMs.add(all.stampsMs()[row]);
+            }
+        }
+        if (rows.isEmpty()) {
+            return Steps.done();
+        }
+        return leader.ask(RescuedAttempts.of(rows, stampsMs.build().toArray(), all.committed()))
+                .thenAccept(stored -> {
+                    for (int row = 0; row < rows.size(); row++) {
+                        resent = resent.plus(outcome(stored, row));
+                        if (stored.status(row) == ItemStatus.AMBIGUOUS) {
+                            doubtful.add(rows.get(row));
+                        }
+                    }
+                });
+    }
+
+    private CompletableFuture<?> send(RescuedVerdicts all, boolean isLastTry) {
+        List<RescuedVerdicts.Row> rows = new ArrayList<>();
+        for (RescuedVerdicts.Row row : all.rows()) {
+            if (row.isVoid() && Rule.idOf(row.verdict().author()) != null) {
+                // The rule may be lost or retracted, and then nothing would withdraw its void.
+                resent = resent.plus(LEFT_OUT);
+            } else if (row.isVoid() && doubtful.hasAttemptOf(row.verdict().clickId())) {
+                // It may be meant for that attempt, and would take the id's other click.
+                resent = resent.plus(LEFT_OUT);
+                doubtful.add(row.verdict());
+            } else {
+                rows.add(row);
+            }
+        }
+        return leader.ask(new RescuedVerdicts(rows, all.committed())).thenAccept(stored -> {
+            List<RescuedVerdicts.Row> unplaced = new ArrayList<>();
+            for (int row = 0; row < rows.size(); row++) {
+                if (stored.status(row) != ItemStatus.AMBIGUOUS) {
+                    resent = resent.plus(outcome(stored, row));
+                } else if (isLastTry) {
+                    resent = resent.plus(LEFT_OUT);
+                    doubtful.add(rows.get(row).verdict());
+                } else {
+                    unplaced.add(rows.get(row));
+                }
+            }
+            if (!unplaced.isEmpty()) {
+                tryLast.add(new RescuedVerdicts(unplaced, all.committed()));
+            }
+        });
+    }
+
     private static Resent outcome(CreditRequests.NotAccepted credit) {
         return switch (credit.outcome()) {
             case DUPLICATE -> new Resent(0, 1, 0, 0);
-            case CONFLICT -> new Resent(0, 0, 0, 1);
+            case CONFLICT -> LEFT_OUT;
             case IN_FUTURE, PERIOD_FULL, UNKNOWN ->
                 throw new Refusal(Refusal.Code.CONFLICT, "a credit is not entered: " + credit.detail());
         };
@@ -195,7 +265,7 @@ final class MissingRows {
             case ACCEPTED, PENDING, RETRACTED -> new Resent(1, 0, 0, 0);
             case DUPLICATE, UNMATCHED -> new Resent(0, 1, 0, 0);
             case TOO_OLD -> new Resent(0, 0, 1, 0);
-            case OTHER_TIME, OTHER_ADVERTISER, AMBIGUOUS, NO_VOID, TOO_MANY_WAITING -> new Resent(0, 0, 0, 1);
+            case OTHER_TIME, OTHER_ADVERTISER, AMBIGUOUS, NO_VOID, TOO_MANY_WAITING -> LEFT_OUT;
             case IN_FUTURE -> throw new Refusal(Refusal.Code.CONFLICT, "the cluster time has yet to reach its clicks");
             case EARLY -> throw new Refusal(Refusal.Code.CONFLICT, stored.whyEarly(row));
         };

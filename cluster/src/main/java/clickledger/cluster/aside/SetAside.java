@@ -57,7 +57,7 @@ public final class SetAside {
      * @param stored those that the shard lacked and now has
      * @param known those that it had already, or that a later retraction has undone
      * @param tooOld attempts that are too old even for a backfill, and so are archived but not billed
-     * @param leftOut voids that a rule gave, and verdicts and credits that the shard rejected
+     * @param leftOut voids that a rule gave, rows whose click is unclear, and verdicts and credits that the shard rejected
      */
     public record Resent(long stored, long known, long tooOld, long leftOut) {
         public static final Resent NONE = new Resent(0, 0, 0, 0);

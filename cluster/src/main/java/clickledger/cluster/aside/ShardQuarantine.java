@@ -247,8 +247,9 @@ final class ShardQuarantine {
         if (sent.tooOld() > 0) {
             rest.add(sent.tooOld() + " attempts were too old to bill");
         }
-        if (sent.leftOut() > 0) {
-            rest.add(sent.leftOut()
+        long rejected = sent.leftOut() - missing.doubtful().count();
+        if (rejected > 0) {
+            rest.add(rejected
                     + (shard.equals(ShardId.CONTROL)
                             ? " credits have ids that other credits have taken"
                             : " verdicts were a rule's voids or were rejected"));
@@ -257,7 +258,7 @@ final class ShardQuarantine {
             rest.add("a part of the log fails its checksums");
         }
         String notSent = rest.isEmpty() ? null : "sent again, but " + String.join(", and ", rest);
-        return joined(notSent, missing.byHand());
+        return joined(joined(notSent, missing.doubtful().problem()), missing.byHand());
     }
 
     private static @Nullable String joined(@Nullable String one, @Nullable String other) {

@@ -4,10 +4,9 @@ import clickledger.core.io.Format;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
- * Stores verdicts that a replica had to drop, in order. One that is left out is answered as a duplicate.
+ * Stores verdicts that a replica had to drop, in order. One that is left out is answered as a duplicate, or as ambiguous.
  *
  * @param committed whether they are known to have been committed. If not, they may have been
  */
@@ -18,9 +17,5 @@ public record RescuedVerdicts(List<Row> rows, boolean committed) implements Requ
         public boolean isVoid() {
             return verdict.action() == Verdict.Action.VOID;
         }
-    }
-
-    public RescuedVerdicts only(Predicate<Row> wanted) {
-        return new RescuedVerdicts(rows.stream().filter(wanted).toList(), committed);
     }
 }

@@ -1,11 +1,6 @@
 package clickledger.core.clicks;
 
-import static clickledger.core.model.ClickRules.HORIZON_MS;
-
-import clickledger.core.clicks.ids.Decision;
-import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
@@ -15,62 +10,23 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Stores rows that were set aside, on the leader, so that their new stamps don't make them do what they would not have done at their first. */
+/**
+ * Stores rows that were set aside, on the leader, so that their new stamps don't make them do what they would not have done at their
+ * first. Where it can't be sure of that, it leaves the row out, and answers {@link ItemStatus#AMBIGUOUS}.
+ */
 final class ResentRows {
     /** The time from a search of the history to the entry that follows it is less than this. */
     private static final long MARGIN_MS = 600_000;
 
     private static final String BACKFILL_NAME = "set-aside";
-
-    /** Seeks an id's last valid attempt that is stamped up to {@code atMs}, or else its first after that. */
-    private static final class Nearest implements IdHistory.Seeker {
-        private final String clickId;
-        private final long atMs;
-        private final long toMs;
-        private @Nullable StoredAttempt found;
-
-        Nearest(String clickId, long atMs, long toMs) {
-            this.clickId = clickId;
-            this.atMs = atMs;
-            this.toMs = toMs;
-        }
-
-        @Override
-        public String clickId() {
-            return clickId;
-        }
-
-        @Override
-        public long fromMs() {
-            return atMs - HORIZON_MS;
-        }
-
-        @Override
-        public long toMs() {
-            return toMs;
-        }
-
-        @Override
-        public void take(StoredAttempt attempt) {
-            if (attempt.decision() != Decision.INVALID && (found == null || attempt.stampMs() <= atMs)) {
-                found = attempt;
-            }
-        }
-
-        @Override
-        public boolean isDone() {
-            return found != null && found.stampMs() > atMs;
-        }
-    }
 
     private final ReplicaContext context;
     private final ClickMachine machine;
@@ -96,15 +52,37 @@ final class ResentRows {
         return context.readBarrier()
                 .thenCompose(_ -> searches.sweep(Query.CLUSTER, seekers))
                 .thenCompose(_ -> {
-                    List<Integer> kept =
-                            places(attempts.size(), place -> !seekers.get(place).isDone());
+                    List<Integer> kept = toStore(seekers);
+                    IntPredicate inDoubt = place -> seekers.get(place).isInDoubt();
                     byte[] rows = AttemptRows.pack(
                             kept.stream().map(attempts::get).map(this::billable).toList());
                     return answer(
                             attempts.size(),
                             kept,
+                            inDoubt,
                             kept.isEmpty() ? nothing() : writes.store(new StoreAttempts(rows, kept.size())));
                 });
+    }
+
+    /** The places of those that are surely new clicks, also beside each other. */
+    private static List<Integer> toStore(List<SameClick> seekers) {
+        Map<String, List<SameClick>> byId = new HashMap<>();
+        List<Integer> kept = new ArrayList<>();
+        for (int place = 0; place < seekers.size(); place++) {
+            SameClick seeker = seekers.get(place);
+            List<SameClick> earlier = byId.computeIfAbsent(seeker.clickId(), _ -> new ArrayList<>());
+            earlier.forEach(seeker::follow);
+            if (!seeker.isDone() && !seeker.isInDoubt()) {
+                earlier.add(seeker);
+                kept.add(place);
+            }
+        }
+        return kept;
+    }
+
+    /** Whether it was an ordinary attempt in a lost history. */
+    static boolean isMadeBackfill(Attempt stored) {
+        return BACKFILL_NAME.equals(stored.backfill());
     }
 
     /** It was valid when it was confirmed. If it has grown too old since, it goes as a backfill, which reaches further back. */
@@ -122,41 +100,30 @@ final class ResentRows {
      */
     CompletableFuture<Stored> store(RescuedVerdicts request) {
         List<RescuedVerdicts.Row> rows = request.rows();
-        return search(nowMs -> {
-                    Map<Integer, Nearest> seekers = new HashMap<>();
-                    for (int place = 0; place < rows.size(); place++) {
-                        RescuedVerdicts.Row row = rows.get(place);
-                        if (row.isVoid() && row.verdict().eventTimeMs() == null) {
-                            long toMs = Math.min(row.stampMs() + ClickRules.VOID_WAIT_MS, leavingMs(nowMs));
-                            seekers.put(place, new Nearest(row.verdict().clickId(), row.stampMs(), toMs));
-                        }
-                    }
-                    return seekers;
-                })
-                .thenCompose(found -> {
-                    Verdicts.Outlook stored = machine.verdictOutlook();
-                    List<Integer> kept =
-                            places(rows.size(), place -> !isUndone(rows.get(place), request.committed(), stored));
-                    List<Verdict> verdicts = kept.stream()
-                            .map(place -> {
-                                Verdict verdict = rows.get(place).verdict();
-                                StoredAttempt named = found.get(place);
-                                return named == null
-                                                || stored.of(verdict.clickId()).holdsKey(verdict)
-                                        ? verdict
-                                        : withTimeOf(named, verdict);
-                            })
-                            .toList();
-                    return answer(
-                            rows.size(),
-                            kept,
-                            kept.isEmpty() ? nothing() : writes.store(new StoreVerdicts(verdicts, List.of(), true)));
-                });
-    }
-
-    /** What is stamped up to this time may be beyond the horizon when the rows are stored. */
-    private static long leavingMs(long nowMs) {
-        return nowMs + MARGIN_MS - HORIZON_MS;
+        return seekClicksOf(rows).thenCompose(seekers -> {
+            Verdicts.Outlook stored = machine.verdictOutlook();
+            IntPredicate undone = place -> isUndone(rows.get(place), request.committed(), stored);
+            seekers.keySet().removeIf(place -> {
+                Verdict verdict = rows.get(place).verdict();
+                return undone.test(place) || stored.of(verdict.clickId()).holdsKey(verdict);
+            });
+            IntPredicate inDoubt =
+                    place -> seekers.containsKey(place) && seekers.get(place).isInDoubt();
+            List<Integer> kept = places(rows.size(), undone.or(inDoubt).negate());
+            List<Verdict> verdicts = kept.stream()
+                    .map(place -> {
+                        Verdict verdict = rows.get(place).verdict();
+                        Long timeMs =
+                                seekers.containsKey(place) ? seekers.get(place).neededTimeMs() : null;
+                        return timeMs == null ? verdict : withTime(timeMs, verdict);
+                    })
+                    .toList();
+            return answer(
+                    rows.size(),
+                    kept,
+                    inDoubt,
+                    kept.isEmpty() ? nothing() : writes.store(new StoreVerdicts(verdicts, List.of(), true)));
+        });
     }
 
     /**
@@ -169,28 +136,32 @@ final class ResentRows {
                         .hasMissedAfter(row.verdict(), committed ? row.stampMs() : Long.MIN_VALUE);
     }
 
-    private static Verdict withTimeOf(StoredAttempt attempt, Verdict verdict) {
+    private static Verdict withTime(long eventTimeMs, Verdict verdict) {
         return new Verdict(
                 verdict.verdictId(),
                 verdict.clickId(),
                 verdict.action(),
                 verdict.reason(),
-                attempt.attempt().eventTimeMs(),
+                eventTimeMs,
                 verdict.author(),
                 verdict.advertiserId(),
                 verdict.publicReason(),
                 ClickRules.VERSION);
     }
 
-    /** Gives what the seekers found, by their rows' places. A deposed leader must not say that the shard has a row. */
-    private CompletableFuture<Map<Integer, StoredAttempt>> search(LongFunction<Map<Integer, Nearest>> seekersAt) {
+    /** For the voids with no time, by their places. A deposed leader must not say that the shard has a row. */
+    private CompletableFuture<Map<Integer, VoidedClick>> seekClicksOf(List<RescuedVerdicts.Row> rows) {
         return context.readBarrier().thenCompose(_ -> {
-            Map<Integer, Nearest> seekers = seekersAt.apply(machine.stampMs());
-            return searches.sweep(Query.CLUSTER, List.copyOf(seekers.values())).thenApply(_ -> {
-                Map<Integer, StoredAttempt> found = new HashMap<>();
-                seekers.forEach((place, seeker) -> found.compute(place, (_, _) -> seeker.found));
-                return found;
-            });
+            Map<Integer, VoidedClick> seekers = new HashMap<>();
+            for (int place = 0; place < rows.size(); place++) {
+                RescuedVerdicts.Row row = rows.get(place);
+                if (row.isVoid() && row.verdict().eventTimeMs() == null) {
+                    seekers.put(
+                            place,
+                            new VoidedClick(row.verdict().clickId(), row.stampMs(), machine.stampMs() + MARGIN_MS));
+                }
+            }
+            return searches.sweep(Query.CLUSTER, List.copyOf(seekers.values())).thenApply(_ -> seekers);
         });
     }
 
@@ -202,7 +173,12 @@ final class ResentRows {
         return CompletableFuture.completedFuture(new Stored(machine.stampMs(), new byte[0]));
     }
 
-    private static CompletableFuture<Stored> answer(int rows, List<Integer> kept, CompletableFuture<Stored> ofKept) {
-        return ofKept.thenApply(stored -> stored.among(rows, kept, ItemStatus.DUPLICATE.code()));
+    private static CompletableFuture<Stored> answer(
+            int rows, List<Integer> kept, IntPredicate inDoubt, CompletableFuture<Stored> ofKept) {
+        return ofKept.thenApply(stored -> {
+            Stored all = stored.among(rows, kept, ItemStatus.DUPLICATE.code());
+            places(rows, inDoubt).forEach(place -> all.statuses()[place] = ItemStatus.AMBIGUOUS.code());
+            return all;
+        });
     }
 }

@@ -18,7 +18,10 @@ public enum ItemStatus {
     OTHER_TIME(7),
     /** The same for another advertiser. */
     OTHER_ADVERTISER(8),
-    /** A void that is stored but rejected, since two clicks are equally near, or is not stored, since a restore has cost it its click. */
+    /**
+     * A void that is stored but rejected, since two clicks are equally near, or is not stored, since a restore has cost it its click. Or
+     * a row of a lost history that is not stored, since its click is unclear.
+     */
     AMBIGUOUS(9),
     /** A retraction that is not stored, since it was to be only if it found its void. */
     NO_VOID(10),

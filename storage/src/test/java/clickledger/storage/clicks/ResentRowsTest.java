@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +154,71 @@ class ResentRowsTest {
         assertThat(winner.call(new ReadClickStatus()).counters().attempts()).isOne();
     }
 
+    /** The second is a duplicate in the first two cases, and a click in the third. */
+    @ParameterizedTest
+    @CsvSource({"0, 3, 3, DUPLICATE", "-23, 3, 3, AMBIGUOUS", "0, 26, 3, AMBIGUOUS"})
+    void aSecondAttemptWithAnotherTimeIsKnownOrRefused(int firstTime, int stamp, int time, ItemStatus expected) {
+        loser.store(click(at(firstTime)));
+        loser.advanceTo(at(stamp));
+        loser.store(click(at(time)));
+        winner.advanceTo(at(26));
+
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, expected);
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, expected);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aDuplicateInItsClicksRequestIsKnown() {
+        loser.advanceTo(at(1));
+        loser.store(click(at(-23)), click(at(1) + 300_000), click(at(1)));
+        winner.advanceTo(at(26));
+
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.DUPLICATE, ItemStatus.DUPLICATE);
+    }
+
+    @Test
+    void aDuplicateOfADuplicateThatIsLeftOutIsNotBilled() {
+        loser.ledgers.forEach(ledger -> ledger.away = true);
+        loser.store(click(START_MS));
+        fork();
+        for (int hour : List.of(23, 46)) {
+            loser.advanceTo(at(hour));
+            assertThat(loser.store(click(at(hour)))).containsExactly(ItemStatus.DUPLICATE);
+        }
+        winner.advanceTo(at(46));
+
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aVoidThatHadExpiredTakesNoLaterClick() {
+        loser.store(verdict(Verdict.Action.VOID));
+        loser.advanceTo(at(25));
+        loser.store(click(at(25)));
+        winner.advanceTo(at(30));
+
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS, ItemStatus.ACCEPTED);
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS, ItemStatus.DUPLICATE);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aVoidTakesNoClickThatHadLeftItsHorizon() {
+        loser.store(click(at(0)));
+        loser.advanceTo(at(27));
+        loser.store(verdict(Verdict.Action.VOID));
+        winner.advanceTo(at(28));
+
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    private static long at(int hours) {
+        return START_MS + hours * HOUR_MS;
+    }
+
     private void confirmAVoidWithNoTimeInTheLoser() {
         loser.store(click(START_MS));
         fork();
@@ -179,8 +246,11 @@ class ResentRowsTest {
         sharedEntries = loser.log.size();
     }
 
-    private void rescue() {
-        loser.orphansFrom(sharedEntries).forEach(winner::call);
+    private List<ItemStatus> rescue() {
+        return loser.orphansFrom(sharedEntries).stream()
+                .map(request -> (Stored) winner.call(request))
+                .flatMap(stored -> IntStream.range(0, stored.statuses().length).mapToObj(stored::status))
+                .toList();
     }
 
     private static Attempt click(long eventTimeMs) {

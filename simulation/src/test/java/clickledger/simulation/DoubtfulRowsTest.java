@@ -1,0 +1,107 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.aside.SetAside;
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A resend lists the rows that it can't place, and bills or voids nothing by them. */
+class DoubtfulRowsTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final long HOUR_MS = 3_600_000;
+
+    private final ForkSchedule schedule = new ForkSchedule(1);
+    private final Inspector inspector = new Inspector(schedule.world());
+    private final SetAsideOperator operator = new SetAsideOperator(schedule.world());
+    private final Timekeeper time = new Timekeeper(schedule.world());
+    private final String id = IntStream.range(0, 1000)
+            .mapToObj(number -> "c" + number)
+            .filter(each ->
+                    schedule.world().spec().initialMap().clickShardOf(each).equals(SHARD))
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void anIdThatWasRepeatedWithFreshTimesForDaysIsBilledOnce() {
+        schedule.loseClickHistory(this::click, () -> {
+            for (int days = 0; days < 3; days++) {
+                skip(23);
+                assertThat(click()).isEqualTo(ItemStatus.DUPLICATE);
+            }
+        });
+
+        resend();
+
+        assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().attempts())
+                .isOne();
+        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the attempt " + id + " of "));
+    }
+
+    @Test
+    void theVoidOfAClickThatIsLeftOutSparesTheIdsOtherClick() {
+        schedule.loseClickHistory(this::click, () -> {
+            skip(26);
+            long timeMs = time.nowMs() - 23 * HOUR_MS;
+            assertThat(click(timeMs)).isEqualTo(ItemStatus.ACCEPTED);
+            store(new Verdict("v", id, Verdict.Action.VOID, null, timeMs, "ann"));
+        });
+
+        assertThat(resend().stored()).isZero();
+
+        assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
+                .isZero();
+        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the void v of " + id));
+    }
+
+    @Test
+    void anOldVoidWithNoTimeStillGetsTheClickThatItWaitedFor() {
+        schedule.loseClickHistory(() -> {}, () -> {
+            long timeMs = time.nowMs();
+            store(new Verdict("v", id, Verdict.Action.VOID, null, null, "ann"));
+            skip(2);
+            click(timeMs);
+        });
+        skip(30);
+
+        assertThat(resend().leftOut()).isZero();
+
+        assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
+                .isOne();
+        assertThat(operator.list()).isEmpty();
+    }
+
+    private SetAside.Resent resend() {
+        skip(1);
+        return operator.resend();
+    }
+
+    private void skip(int hours) {
+        time.advanceTo(time.nowMs() + hours * HOUR_MS);
+        schedule.world().scheduler().runFor(3000);
+    }
+
+    private ItemStatus click() {
+        return click(time.nowMs());
+    }
+
+    private ItemStatus click(long timeMs) {
+        Attempt click = new Attempt(id, 1, 1, timeMs, 5, null);
+        return inspector
+                .ask(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1))
+                .status(0);
+    }
+
+    private void store(Verdict verdict) {
+        inspector.ask(SHARD, new StoreVerdicts(List.of(verdict)));
+    }
+}
