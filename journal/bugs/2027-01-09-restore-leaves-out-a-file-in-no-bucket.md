@@ -1,4 +1,4 @@
-# A restore leaves out a file that only its backup has (open)
+# A restore leaves out a file that only its backup has
 
 **Found by** the independent check of offloading and backups, made by a model, from reading [the fix that offloads past a lost file](2027-01-09-lost-file-stops-offloading.md). That fix brought it in.
 It takes a file that all replicas have lost, and that nobody has put back by the time its day is offloaded. No click is lost while the backup's folder is kept.
@@ -15,6 +15,10 @@ It showed in 2 of 2 runs. It passes if the last backup is taken before the day i
 **The cause.** `ShardBackup.leavesOut` and `Restore` go by `Offloaded`'s period alone, and don't look at `scrub().lost()`. So the only sound copy is in no snapshot. By the code it is no longer scrubbed either,
 and the manual invites the operator to give up that folder for a new prefix.
 
-**Suggested fix,** not tried. Count no file on the scrub's list of lost files as offloaded, for backups and restores. The list is bounded, so let offloading wait while it is full.
+**The fix.** For backups and restores, `NamedFile.isInBuckets` excepts each file on the list of lost ones, and all that a lost manifest names, since none of those was uploaded. So a backup goes on checking its copy, or names the file.
+A restore copies it or names it, and the new cluster's scrub uploads it. The list holds 20, so offloading waits rather than pass a file that it has no room for.
 
-**The script** is `known-issues/buckets/restore_leaves_out_file_in_no_bucket.py`. There is no Java test yet.
+**A failed attempt.** With that exception alone, a backup into a new folder gave up after 8 rounds. A replica that lacks an offloaded file asks the buckets, and answers "not now", never "not found". The list is now proof enough.
+
+**The tests** are `OffloadSimulationTest.aRestoreBringsBackAFileThatOnlyItsBackupHas`, `aBackupNamesAFileThatNeitherItNorABucketHas` and `noDayIsOffloadedWithoutAFileThatTheListHasNoRoomFor`.
+The finder's script passed on real nodes, and is deleted.

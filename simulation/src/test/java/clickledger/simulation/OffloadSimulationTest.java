@@ -393,6 +393,62 @@ class OffloadSimulationTest {
         script.awaitEviction();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"attempts-", "manifest-"})
+    void aRestoreBringsBackAFileThatOnlyItsBackupHas(String kind) throws IOException {
+        script.age(30);
+        BackupFolder folder = new BackupFolder(new SimulatedDisk(script.random.split()));
+        backUp(folder);
+        for (String path : new TreeSet<>(List.of(firstFile(kind), firstFile("attempts-")))) {
+            lose(path, script.world.nodes());
+        }
+        script.offloadAll();
+        assertThat(script.state().scrub().lost()).hasSize(1);
+        assertThat(backUp(folder).lostFiles()).isEmpty();
+
+        OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
+        restored.disks.putAll(script.disks);
+        restored.world.restore(Restore.of(folder, null, Map.of("offload.url", "s3://near")));
+        restored.schedule.time().advanceTo(script.schedule.time().nowMs());
+        restored.newOffloader().scrub(1);
+
+        assertThat(restored.state().scrub().lost()).isEmpty();
+    }
+
+    @Test
+    void aBackupNamesAFileThatNeitherItNorABucketHas() throws IOException {
+        script.age(30);
+        String lost = firstFile("attempts-");
+        lose(lost, script.world.nodes());
+        script.offloadAll();
+
+        assertThat(backUp(new BackupFolder(new SimulatedDisk(script.random.split())))
+                        .lostFiles())
+                .singleElement()
+                .asString()
+                .endsWith(lost.substring(lost.lastIndexOf('/') + 1));
+    }
+
+    @Test
+    void noDayIsOffloadedWithoutAFileThatTheListHasNoRoomFor() throws IOException {
+        script.age(30);
+        script.advance(script.newOffloader());
+        script.advance(script.newOffloader());
+        lose(firstFile("attempts-"), script.world.nodes());
+        for (int other = 0; other < Offloaded.Scrub.MAX_LOST; other++) {
+            script.reportLost(ShardId.click(0), new FileRef("other-" + other, 1, 1));
+        }
+
+        tryAFewTimes();
+
+        assertThat(script.failures).anyMatch(failure -> failure.contains("without at most 20 files"));
+        assertThat(script.state().isEmpty()).isTrue();
+    }
+
+    private Backup.Result backUp(BackupFolder folder) throws IOException {
+        return new Backup(new SimulatedBackupSource(script.schedule, 0), folder, _ -> {}).take(1, false);
+    }
+
     @Test
     void aFileIsNotGivenUpWhileItMayBeOnAColdDiskThatIsAway() throws IOException {
         script.age(30);

@@ -182,17 +182,31 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         return ControlSnapshot.offloaded(snapshot.of(ShardId.CONTROL));
     }
 
+    private static boolean mayNameNeededFiles(Offloaded offloaded, ShardId shard, FileRef listed) {
+        return CheckpointPart.isPart(listed)
+                && (!offloaded.covers(shard, listed)
+                        || !offloaded.scrub().lost().isEmpty());
+    }
+
+    private static Stream<NamedFile> neededOf(FileRef part, List<FileRef> named, Offloaded offloaded, ShardId shard) {
+        return named.stream()
+                .map(file -> new NamedFile(file, part))
+                .filter(file -> !file.isInBuckets(offloaded, shard));
+    }
+
     private void readThrough(ShardId shard, Optional<EarlierFiles> kept) throws IOException {
         Offloaded offloaded = offloaded();
         BackedUpFiles backedUp = folder.files(snapshot, shard);
         for (FileRef listed : snapshot.of(shard).files()) {
             List<FileRef> needed = new ArrayList<>();
-            if (!new NamedFile(listed, listed).isIn(offloaded, shard)) {
+            if (!new NamedFile(listed, listed).isInBuckets(offloaded, shard)) {
                 needed.add(listed);
             }
-            if (CheckpointPart.isPart(listed) && !offloaded.covers(shard, listed)) {
+            if (mayNameNeededFiles(offloaded, shard, listed)) {
                 Optional<List<FileRef>> named = kept.isPresent() ? kept.get().namedBy(listed) : Optional.empty();
-                needed.addAll(named.isPresent() ? named.get() : backedUp.namedBy(listed));
+                neededOf(listed, named.isPresent() ? named.get() : backedUp.namedBy(listed), offloaded, shard)
+                        .map(NamedFile::file)
+                        .forEach(needed::add);
             }
             for (FileRef file : needed) {
                 if (kept.filter(earlier -> earlier.has(file)).isEmpty()) {
@@ -257,20 +271,20 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                         return;
                     }
                     placing.place(shard, named.listed(), named.file());
-                    if (CheckpointPart.isPart(named.file()) && !offloaded.covers(shard, named.file())) {
+                    if (mayNameNeededFiles(offloaded, shard, named.file())) {
                         parts.add(named.file());
                     }
                 };
                 copyAll(
                         checkpoint.files().stream()
                                 .map(listed -> new NamedFile(listed, listed))
-                                .filter(named -> !named.isIn(offloaded, shard)),
+                                .filter(named -> !named.isInBuckets(offloaded, shard)),
                         atOnce,
                         copy,
                         arrival);
                 for (FileRef part : parts) {
                     copyAll(
-                            CheckpointPart.namedBy(store, part).stream().map(file -> new NamedFile(file, part)),
+                            neededOf(part, CheckpointPart.namedBy(store, part), offloaded, shard),
                             atOnce,
                             copy,
                             arrival);

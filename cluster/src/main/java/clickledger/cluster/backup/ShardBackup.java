@@ -66,14 +66,14 @@ final class ShardBackup {
         return files;
     }
 
-    /** A snapshot needs none of the files that its control shard knows to be offloaded. */
+    /** A snapshot needs none of the files that its control shard knows to be in the buckets. */
     void leaveOut(Offloaded files) {
         offloaded = files;
         lacking.removeIf(this::leavesOut);
     }
 
     boolean leavesOut(NamedFile named) {
-        return named.isIn(offloaded, files.shard());
+        return named.isInBuckets(offloaded, files.shard());
     }
 
     /** It goes on past a file that it can't get. Unless the cluster has lost that too, it says why it could not get the first. */
@@ -215,7 +215,8 @@ final class ShardBackup {
             lacking.remove(named);
             return true;
         }
-        if (isLostOnAllReplicas(named)) {
+        // A replica that lacks an offloaded file asks the buckets, and so never says that it is lost.
+        if (named.isIn(offloaded, files.shard()) || isLostOnAllReplicas(named)) {
             noteLacking(named);
             return true;
         }

@@ -59,6 +59,11 @@ public record NamedFile(FileRef file, FileRef listed) {
         return !CheckpointPart.isPart(file) && offloaded.covers(shard, listed);
     }
 
+    /** Whether a backup can do without it. The buckets may lack an offloaded file, or all that a lost part names. */
+    public boolean isInBuckets(Offloaded offloaded, ShardId shard) {
+        return isIn(offloaded, shard) && !offloaded.isLost(file) && !offloaded.isLost(listed);
+    }
+
     /** Or else the last. */
     private static int firstAfter(String day, List<FileRef> parts) {
         return IntStream.range(0, parts.size())

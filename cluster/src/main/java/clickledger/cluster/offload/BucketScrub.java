@@ -86,10 +86,8 @@ final class BucketScrub {
         for (Listed listed : List.of(sampled.getFirst(), sampled.get(random.nextInt(sampled.size())))) {
             for (FileRef file : someOf(listed, random)) {
                 List<String> lacking = stores.lacking(listed.shard(), file);
-                boolean isKnown = lacking.size() == stores.each().size()
-                        && (state.scrub().mayOmitLost()
-                                || state.scrub().lost().stream()
-                                        .anyMatch(lost -> lost.file().equals(file)));
+                boolean isKnown =
+                        lacking.size() == stores.each().size() && (state.scrub().mayOmitLost() || state.isLost(file));
                 if (!lacking.isEmpty() && !isKnown) {
                     LOG.warn("{} has lost {}, so all its files are checked", lacking.getFirst(), file.name());
                     return state.refilling(lacking.getFirst());

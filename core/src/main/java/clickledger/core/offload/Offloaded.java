@@ -91,6 +91,11 @@ public record Offloaded(
         };
     }
 
+    /** In whichever shard, since related shards share files. */
+    public boolean isLost(FileRef file) {
+        return scrub.lost().stream().anyMatch(lost -> lost.file().equals(file));
+    }
+
     public Offloaded withDaysThrough(int period) {
         return new Offloaded(Math.max(period, throughPeriod), throughPublishes, stores, marks, scrub);
     }
