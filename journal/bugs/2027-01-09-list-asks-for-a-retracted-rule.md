@@ -1,4 +1,4 @@
-# The list of lost rules asks for one that was retracted (open)
+# The list of lost rules asks for one that was retracted
 
 **Found by** the independent check of the fixes for lost history in 0.4.1, made by a model, from reading the change that lists lost rules. It takes lost history, which is beyond the promises.
 
@@ -11,6 +11,7 @@ A run in which the nodes went on for longer after the retraction did not name su
 **The cause.** A log gives a `DroppedRule.Making` and a `DroppedRule.Retraction`, which are compared singly. The shard lacks the rule, so the first is listed, and the second has "nothing to retract".
 It doesn't apply to the new rule either, which is younger than the retraction. The manual's advice for a rule's voids that were left out is also to create the rule again, whether or not it was retracted.
 
-**A suggested fix,** not tried. List a retraction whose rule is lost too, as in "rule 1 was then retracted". Better, replay the log's ids, and leave both out.
+**The fix.** A history is read from its end, so such a retraction is met first. Each lost rule that was made before it is no longer asked for: the list says that it may have been retracted, by whom and when, and the manual says to ask its author.
+If a checkpoint gives the rule's id, the list is sure. Replaying the ids would be a guess, since a log also has requests that were refused or repeated.
 
-**The test** is `known-issues/operator/list_revives_retracted_rule.py`. It has no `@KnownIssue` test.
+**The test** is `LostControlHistoryTest.aRuleThatMayHaveBeenRetractedIsNotAskedFor`. The finder's script passed on real nodes, and is deleted.

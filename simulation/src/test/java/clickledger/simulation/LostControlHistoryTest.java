@@ -15,6 +15,7 @@ import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,23 @@ class LostControlHistoryTest {
 
         assertThat(revoked()).containsExactly(Token.ADMIN, "edge");
         assertThat(operator.list()).isEmpty();
+    }
+
+    @Test
+    void aRuleThatMayHaveBeenRetractedIsNotAskedFor() {
+        schedule.loseControlHistory(
+                () -> create(71),
+                () -> {
+                    create(72);
+                    inspector.ask(CONTROL, new RuleRequests.Retract(2, "bob"));
+                    create(73);
+                },
+                false);
+
+        assertThat(problems())
+                .containsPattern("advertiser_id 72[^;]* may have been retracted: bob retracted lost rule 2")
+                .doesNotContainPattern("create the rule again[^;]*advertiser_id 72")
+                .containsPattern("create the rule again[^;]*advertiser_id 73");
     }
 
     private List<String> revoked() {

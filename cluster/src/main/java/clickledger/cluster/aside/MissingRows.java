@@ -50,6 +50,7 @@ final class MissingRows {
     /** Those before {@link #spans} that the shard seems to have. */
     private final Deque<Missing> alike = new ArrayDeque<>();
 
+    private final List<Span> undoing = new ArrayList<>();
     private final DoubtfulRows doubtful = new DoubtfulRows();
 
     /** Voids that the shard could not place. Their clicks may be further on in the history. */
@@ -145,12 +146,16 @@ final class MissingRows {
     private CompletableFuture<Void> compare(DroppedHistory.Found found) {
         Span span = found.span();
         boolean committed = span.isCommitted() || (!isAtLastSpan && history.isOneLog() && span.isProvenByLaterSpans());
-        Missing missing = new Missing(found.source(), span.rows(), committed, span.byHand());
+        Missing missing = new Missing(found.source(), span.rows(), committed, span.byHand(undoing));
         isAtLastSpan = false;
         if (span.rows() == 0) {
             return CompletableFuture.completedFuture(null);
         }
         return span.findIn(leader).thenAccept(presence -> {
+            if (presence == Presence.NOTHING_TO_UNDO) {
+                undoing.add(span);
+                return;
+            }
             if (presence == Presence.SAME_HERE) {
                 return;
             }

@@ -48,7 +48,7 @@ final class ControlOrphanScanner implements OrphanScanner {
         }
 
         @Override
-        public String byHand() {
+        public String byHand(List<Span> undoing) {
             return "the token " + again.name() + " was revoked, but works, since it is the last operator token that"
                     + " never expires: create another, and resend with that";
         }

@@ -7,9 +7,9 @@ import clickledger.core.fraud.RuleRequests.ListRules;
 import clickledger.core.fraud.RuleTable.Created;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
-import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Leader;
 import clickledger.core.replica.OrphanScanner.Presence;
+import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.Token.Act;
 import java.time.Instant;
@@ -19,13 +19,14 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The making or the retraction of a rule, in a history that a control replica has dropped. Either can change many bills, and the shard may
  * have given the rule's id to another since. So an operator is told, and nothing is sent again.
  */
-public sealed interface DroppedRule extends OrphanScanner.Span {
+public sealed interface DroppedRule extends Span {
     /** For the body of a log's entry, or a record of {@link #inState}. A log's request may have been refused. */
     static Optional<DroppedRule> in(Object change) {
         return Optional.ofNullable(
@@ -83,7 +84,7 @@ public sealed interface DroppedRule extends OrphanScanner.Span {
         }
 
         @Override
-        public String byHand() {
+        public String byHand(List<Span> undoing) {
             ClickFilter filter = terms.filter();
             StringJoiner parts = new StringJoiner(", ");
             BiConsumer<String, @Nullable Object> add = (name, value) -> {
@@ -98,7 +99,18 @@ public sealed interface DroppedRule extends OrphanScanner.Span {
             add.accept("from", Instant.ofEpochMilli(filter.fromEventMs()));
             add.accept("to", Instant.ofEpochMilli(filter.toEventMs()));
             add.accept("max_clicks_per_minute", terms.maxClicksPerMinute());
-            return "create the rule again that " + describe(act, "asked for") + " (" + parts + ")";
+            String rule = describe(act, "asked for") + " (" + parts + ")";
+            List<Retraction> suspects = undoing.reversed().stream()
+                    .flatMap(span -> span instanceof Retraction retraction ? Stream.of(retraction) : Stream.empty())
+                    .filter(retraction -> id == null || id == retraction.id())
+                    .toList();
+            if (suspects.isEmpty()) {
+                return "create the rule again that " + rule;
+            }
+            Retraction first = suspects.getFirst();
+            return "a lost rule that " + rule + (id == null ? " may have been" : " was") + " retracted: "
+                    + describe(first.act(), "retracted lost rule " + first.id())
+                    + (suspects.size() == 1 ? "" : ", and " + (suspects.size() - 1) + " more retractions followed");
         }
 
         private CompletableFuture<Presence> findBelow(Leader leader, long belowId) {
@@ -127,23 +139,24 @@ public sealed interface DroppedRule extends OrphanScanner.Span {
             return created != null;
         }
 
-        /** If the rule is lost too, there is nothing to retract. */
+        /** If the rule is lost too, a checkpoint shows no making of it, but a log does. */
         @Override
         public CompletableFuture<Presence> findIn(Leader leader) {
             return rule(leader, id)
-                    .thenApply(found -> found.filter(this::undoes).isPresent() ? Presence.OTHER : Presence.SAME_HERE);
+                    .thenApply(found -> found.filter(this::isOf)
+                            .map(rule -> rule.retracted() == null ? Presence.OTHER : Presence.SAME_HERE)
+                            .orElse(created == null ? Presence.NOTHING_TO_UNDO : Presence.SAME_HERE));
         }
 
         @Override
-        public String byHand() {
+        public String byHand(List<Span> undoing) {
             return "retract rule " + id + " again, as " + describe(act, "did");
         }
 
-        private boolean undoes(Rule rule) {
-            return rule.retracted() == null
-                    && (created == null
-                            ? rule.created().atMs() <= act.atMs()
-                            : rule.created().equals(created));
+        private boolean isOf(Rule rule) {
+            return created == null
+                    ? rule.created().atMs() <= act.atMs()
+                    : rule.created().equals(created);
         }
     }
 

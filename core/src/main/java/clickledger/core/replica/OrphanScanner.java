@@ -26,6 +26,8 @@ public interface OrphanScanner {
         SAME_END,
         /** All its rows, which says nothing of those before them. */
         SAME_HERE,
+        /** Neither it, nor the earlier span that it undoes. */
+        NOTHING_TO_UNDO,
         /** It is too long ago to tell. */
         FORGOTTEN,
         OTHER
@@ -43,8 +45,12 @@ public interface OrphanScanner {
             return true;
         }
 
-        /** What an operator is to do if the shard lacks it, because no request can store it again. */
-        default @Nullable String byHand() {
+        /**
+         * What an operator is to do if the shard lacks it, because no request can store it again.
+         *
+         * @param undoing the later spans of its history for which the shard has {@link Presence#NOTHING_TO_UNDO}
+         */
+        default @Nullable String byHand(List<Span> undoing) {
             return null;
         }
 
