@@ -1,4 +1,4 @@
-# A lost revocation is not repeated after `token reset-admin` (open)
+# A lost revocation is not repeated after `token reset-admin`
 
 **Found by** the independent check of the fixes for lost history in 0.4.1, made by a model, from reading the change that keeps the last operator's lost revocation. It takes lost history, which is beyond the promises.
 
@@ -10,6 +10,6 @@ Two runs showed it. In the control the first admin token had not been revoked be
 
 **The cause.** `DroppedRevocations.again` keeps the admin token's hash only for a revocation of `admin`. So `TokenTable.entryFor` takes the hash in the table, which is that of the old, revoked token, and counts no admin.
 
-**A suggested fix,** not tried. Have the leader use the hash of its own configuration, or send that of the node which repeats the revocation.
+**The fix.** The control shard's leader takes the hash from its own configuration, as a node does for an ordinary revocation. It goes into the entry as before, so replicas agree, and no format changes.
 
-**The test** is `known-issues/operator/reset_admin_is_no_operator.py`. It has no `@KnownIssue` test.
+**The test** is `TokenTableTest.anAdminTokenThatWasResetIsAnOperatorWhenARevocationIsMadeAgain`. The finder's script passed on real nodes, and is deleted.

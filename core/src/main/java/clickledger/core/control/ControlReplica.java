@@ -65,14 +65,15 @@ public final class ControlReplica implements Replica {
 
     /** Its reference is the shard's {@link Replica.Factory}. The concerns' names are stored, and never change. */
     public ControlReplica(ReplicaContext context, @Nullable Checkpoint checkpoint) {
-        this(context, checkpoint, Map.of(), AMPLE_HEAP_BYTES);
+        this(context, checkpoint, Map.of(), AMPLE_HEAP_BYTES, null);
     }
 
     private ControlReplica(
             ReplicaContext context,
             @Nullable Checkpoint checkpoint,
             Map<String, Concern.Factory<?>> more,
-            long heapBytes) {
+            long heapBytes,
+            @Nullable String adminSha256) {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
@@ -82,7 +83,10 @@ public final class ControlReplica implements Replica {
                 add(CreditKeeper.NAME, saved, (control, state) -> new CreditKeeper(control, state, clock));
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap, credits));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
-        add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes));
+        add(
+                TOKENS,
+                saved,
+                (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes, adminSha256));
         add(OffloadKeeper.NAME, saved, OffloadKeeper::new);
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
@@ -90,15 +94,15 @@ public final class ControlReplica implements Replica {
 
     /** Builds replicas that have {@code more} concerns, which know of things outside the rules, such as addresses. */
     public static Factory factory(Map<String, Concern.Factory<?>> more) {
-        return factory(more, AMPLE_HEAP_BYTES);
+        return factory(more, AMPLE_HEAP_BYTES, null);
     }
 
-    /** The same, for a node with this heap. */
-    public static Factory factory(Map<String, Concern.Factory<?>> more, long heapBytes) {
+    /** The same, for a node with this heap, whose configuration names this admin token. */
+    public static Factory factory(Map<String, Concern.Factory<?>> more, long heapBytes, @Nullable String adminSha256) {
         return new Factory() {
             @Override
             public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
-                return new ControlReplica(context, checkpoint, more, heapBytes);
+                return new ControlReplica(context, checkpoint, more, heapBytes, adminSha256);
             }
 
             @Override

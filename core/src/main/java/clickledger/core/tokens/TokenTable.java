@@ -46,6 +46,10 @@ public final class TokenTable implements Concern {
     private final ControlContext control;
     private final LongSupplier nowMs;
     private final long limit;
+
+    /** By this node's configuration. Nodes may differ, so only a leader reads it, and puts it into its entry. */
+    private final @Nullable String ownAdminSha256;
+
     private final List<Token> changes = new ArrayList<>();
     private final NavigableMap<String, Token> byName = new TreeMap<>();
     private final Set<String> lastingOperators = new HashSet<>();
@@ -86,7 +90,13 @@ public final class TokenTable implements Concern {
             List<Token> changes,
             @Since(3) int suspendedThrough) {}
 
-    public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs, long heapBytes) {
+    public TokenTable(
+            ControlContext control,
+            byte @Nullable [] saved,
+            LongSupplier nowMs,
+            long heapBytes,
+            @Nullable String ownAdminSha256) {
+        this.ownAdminSha256 = ownAdminSha256;
         this.control = control;
         this.nowMs = nowMs;
         limit = Math.max(LEAST_LIMIT, heapBytes / HEAP_BYTES_PER_TOKEN);
@@ -245,9 +255,12 @@ public final class TokenTable implements Concern {
 
     private Optional<Entry> entryFor(RevokeAgain again) {
         Token known = byName.get(again.name());
-        // The table has the admin token only once that is revoked.
+        // The table has the admin token only once that is revoked, and it may have been reset since.
         Token admin = byName.get(Token.ADMIN);
-        String adminSha256 = Objects.requireNonNullElse(again.adminSha256(), admin == null ? "" : admin.sha256());
+        String adminSha256 = Stream.of(again.adminSha256(), ownAdminSha256)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(admin == null ? "" : admin.sha256());
         boolean stands = again.adminSha256() != null
                 ? admin == null
                         || admin.revoked() == null

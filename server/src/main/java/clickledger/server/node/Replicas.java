@@ -17,6 +17,7 @@ import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.Map;
 
 /** Joins each kind of shard's logic with its storage. */
@@ -42,7 +43,8 @@ public final class Replicas {
                                         saved,
                                         Roster.founding(config.definition()),
                                         config.definition().choseReplicas())),
-                        config.heapBytes());
+                        config.heapBytes(),
+                        HexFormat.of().formatHex(config.definition().adminTokenSha256()));
         };
     }
 

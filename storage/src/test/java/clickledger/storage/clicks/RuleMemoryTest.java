@@ -43,17 +43,18 @@ class RuleMemoryTest {
     private final LoneShard shard = LoneShard.onManualClock();
     private CompletableFuture<Done> lastStepOfPreviews = CompletableFuture.completedFuture(Done.DONE);
 
-    private final LoneControl control = new LoneControl(shard.spec(), ControlReplica.factory(Map.of(), HEAP_BYTES)) {
-        @Override
-        public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
-            if (to.kind() != ShardId.Kind.CLICK) {
-                return noPeer();
-            }
-            return request instanceof Search.SumClicks sum && sum.voidApart()
-                    ? lastStepOfPreviews.thenApply(_ -> shard.call(request))
-                    : CompletableFuture.completedFuture(shard.call(request));
-        }
-    };
+    private final LoneControl control =
+            new LoneControl(shard.spec(), ControlReplica.factory(Map.of(), HEAP_BYTES, null)) {
+                @Override
+                public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
+                    if (to.kind() != ShardId.Kind.CLICK) {
+                        return noPeer();
+                    }
+                    return request instanceof Search.SumClicks sum && sum.voidApart()
+                            ? lastStepOfPreviews.thenApply(_ -> shard.call(request))
+                            : CompletableFuture.completedFuture(shard.call(request));
+                }
+            };
 
     @Test
     void aRuleThatDoesNotFitBesideTheOthersFailsAndTheyGoOn() {
@@ -178,7 +179,7 @@ class RuleMemoryTest {
         ClusterSpec one = shard.spec();
         ClusterSpec wide =
                 new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 4, 2, one.salting(), 42, 1000);
-        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), 512L << 20)) {
+        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), 512L << 20, null)) {
             @Override
             public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
                 if (to.kind() != ShardId.Kind.CLICK) {
@@ -213,7 +214,7 @@ class RuleMemoryTest {
         ClusterSpec wide =
                 new ClusterSpec("test", START_MS, true, one.calendar(), "USD", 2, 20, 2, one.salting(), 42, 1000);
         Queue<Runnable> inFlight = new ArrayDeque<>();
-        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), heapMib << 20)) {
+        LoneControl leader = new LoneControl(wide, ControlReplica.factory(Map.of(), heapMib << 20, null)) {
             @Override
             public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
                 if (to.kind() != ShardId.Kind.CLICK) {

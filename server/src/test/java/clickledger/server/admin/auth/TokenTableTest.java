@@ -38,8 +38,8 @@ class TokenTableTest {
     private CompletableFuture<Done> committed = CompletableFuture.completedFuture(Done.DONE);
     private long heapBytes = 256 << 20;
 
-    private final Replica.Factory factory =
-            (context, checkpoint) -> ControlReplica.factory(Map.of(), heapBytes).open(context, checkpoint);
+    private final Replica.Factory factory = (context, checkpoint) ->
+            ControlReplica.factory(Map.of(), heapBytes, ADMIN_SHA_256).open(context, checkpoint);
 
     private final LoneControl control = new LoneControl(FakeCluster.SPEC, factory) {
         @Override
@@ -144,6 +144,19 @@ class TokenTableTest {
         assertThat(control.ask(new ReadChanges(0, true)).tokens())
                 .as("the revoked tokens")
                 .anyMatch(token -> token.name().equals("admin") && token.revoked() != null);
+    }
+
+    @Test
+    void anAdminTokenThatWasResetIsAnOperatorWhenARevocationIsMadeAgain() {
+        Token ops = control.ask(OPS);
+        control.ask(new Revoke("admin", "ops", "the former admin's"));
+
+        control.ask(new RevokeAgain("ops", new Token.Act(ops.created().atMs(), "admin"), null));
+
+        assertThat(control.ask(new ReadChanges(0, true)).tokens())
+                .filteredOn(token -> token.revoked() != null)
+                .extracting(Token::name)
+                .containsExactly("admin", "ops");
     }
 
     @Test
