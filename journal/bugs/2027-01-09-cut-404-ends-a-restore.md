@@ -1,4 +1,4 @@
-# One cut answer, or throttling at its start, still ends a restore (open)
+# One cut answer, or throttling at its start, still ends a restore
 
 **Found by** the independent check of offloading and backups, made by a model. It is the rest of K116. One of six restores from a bucket that resets and throttles ended at its start. Nothing is lost, and a second run works.
 
@@ -9,6 +9,6 @@ It also exits with 1 if the bucket answers its first five calls with 503. Each s
 
 **The cause.** With no body to read, the client gives a plain `S3Exception` and no `NoSuchKeyException`, and `S3BlobStore.isRefusal` takes every 404 for final. And `hasAnswered` is set only by a success, though a 503 is an answer.
 
-**Suggested fix,** not tried. Repeat a 404 that has no error code. Set `hasAnswered` for any answer of the service.
+**The fix.** A 404 with no error code is tried again, and throttling counts as an answer. Other errors don't, so a wrong address that gives a bare 404 or a 500 still fails at once. One that gives 503 is now tried for 10 minutes, with a warning each time.
 
-**The script** is `known-issues/buckets/cut_404_ends_restore.py`, also with `--throttled`. There is no Java test yet.
+**The tests** are `S3FaultsTest.throttlingIsAnAnswer` and `aNotFoundThatIsCutOffIsAskedAgainUnlessItIsTheFirstAnswer`. The finder's script passed both ways against MinIO, and is deleted.

@@ -45,6 +45,7 @@ public final class S3BlobStore implements BlobStore {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int SERVER_ERROR = 500;
+    private static final int UNAVAILABLE = 503;
 
     private final BucketUrl url;
     private final String bucket;
@@ -233,13 +234,17 @@ public final class S3BlobStore implements BlobStore {
     }
 
     private <T> T call(String key, Supplier<T> request) throws IOException {
-        for (Patience tries = new Patience(hasAnswered ? patience : Duration.ZERO); ; ) {
+        for (Patience tries = new Patience(patience); ; ) {
             try {
                 T answer = request.get();
                 hasAnswered = true;
                 return answer;
             } catch (SdkException | UncheckedIOException e) {
-                if (isRefusal(e)) {
+                if (e instanceof AwsServiceException answer
+                        && (answer.isThrottlingException() || answer.statusCode() == UNAVAILABLE)) {
+                    hasAnswered = true;
+                }
+                if (!hasAnswered || isRefusal(e)) {
                     throw failure(key, e);
                 }
                 tries.pauseAfter(failure(key, e));
@@ -255,7 +260,14 @@ public final class S3BlobStore implements BlobStore {
                 && answer.statusCode() < SERVER_ERROR
                 && !answer.isThrottlingException()
                 && answer.statusCode() != BAD_REQUEST
+                && !isCutNotFound(answer)
                 && !(answer.statusCode() == FORBIDDEN && keys.haveJustChanged());
+    }
+
+    /** Only its body says whether the key is absent, or the whole bucket. */
+    private static boolean isCutNotFound(AwsServiceException answer) {
+        return answer.statusCode() == NOT_FOUND
+                && (answer.awsErrorDetails() == null || answer.awsErrorDetails().errorCode() == null);
     }
 
     private static boolean hasStatus(IOException failure, int status) {

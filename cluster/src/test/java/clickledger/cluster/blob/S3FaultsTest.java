@@ -103,6 +103,26 @@ class S3FaultsTest {
     }
 
     @Test
+    void throttlingIsAnAnswer() throws IOException {
+        script.addAll(Collections.nCopies(5, error(503, "SlowDown")));
+        script.add(answer(200, "one"));
+
+        assertThat(store.get("a")).isPresent();
+    }
+
+    @Test
+    void aNotFoundThatIsCutOffIsAskedAgainUnlessItIsTheFirstAnswer() throws IOException {
+        script.addAll(List.of(answer(404, ""), answer(200, "one"), answer(404, ""), error(404, "NoSuchKey")));
+        script.add(error(404, "NoSuchBucket"));
+
+        assertThatIOException().isThrownBy(() -> store.get("a"));
+        assertThat(store.get("a")).isPresent();
+        assertThat(store.get("a")).isEmpty();
+        assertThatIOException().isThrownBy(() -> store.get("a"));
+        assertThat(calls).hasSize(5);
+    }
+
+    @Test
     void renewedKeysAreUsedAtOnce() throws IOException {
         script.addAll(Collections.nCopies(2, answer(200, "x")));
         store.get("a");
