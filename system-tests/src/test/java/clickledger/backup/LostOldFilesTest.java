@@ -81,6 +81,25 @@ class LostOldFilesTest {
         }
     }
 
+    @Test
+    void statusSaysWhatAManifestCostsThatCannotBeMadeAgain() throws IOException {
+        try (ManualCluster old = withOneClick()) {
+            sealThreeDays(old);
+            backUp(old, "backups").succeeded();
+        }
+        deleteAll(folder.resolve("backups"), MANIFEST);
+        deleteAll(folder.resolve("backups"), "attempts-click-0-");
+        restore("000001");
+
+        Path directory = folder.resolve("new");
+        try (ManualCluster _ = new ManualCluster(LocalCluster.open(directory), LATER)) {
+            eventually()
+                    .untilAsserted(() -> assertThat(
+                                    clickledger("status --dir", directory).out())
+                            .contains(MANIFEST, CONSEQUENCE));
+        }
+    }
+
     private ManualCluster withOneClick() throws IOException {
         ManualCluster cluster = new ManualCluster(folder.resolve("old"), FIRST_NOON.toString(), Map.of("shards", "1"));
         cluster.store("/v1/clicks", List.of(click("first", 1, 1, FIRST_NOON, 1000)));
