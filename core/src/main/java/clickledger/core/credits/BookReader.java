@@ -25,12 +25,14 @@ final class BookReader {
 
     private final CreditFiles filed;
     private final List<CreditEntry> unfiled;
+    private final Set<Long> unbilled;
     private final FileStore store;
     private final ClusterSpec spec;
 
     BookReader(CreditBook book, FileStore store, ClusterSpec spec) {
         filed = book.filed();
         unfiled = book.unfiled();
+        unbilled = book.unbilled();
         this.store = store;
         this.spec = spec;
     }
@@ -51,6 +53,21 @@ final class BookReader {
 
     CreditEntry entry(long number) {
         return someOf(number, number + 1).getFirst();
+    }
+
+    boolean isBilled(long number) {
+        return !unbilled.contains(number);
+    }
+
+    /** As invoices and seals have it. The texts are part of a seal's hash, so they never change. */
+    CreditEntry asBilled(CreditEntry entry) {
+        return isBilled(entry.number())
+                ? entry
+                : new CreditEntry(
+                        entry.number(),
+                        entry.stampMs(),
+                        entry.author(),
+                        entry.credit().restated(0, "Not billed: a repeat, or its reversal"));
     }
 
     /** The number at which the entries that are billed to this period begin, or would. */
@@ -89,10 +106,11 @@ final class BookReader {
         return numbers;
     }
 
-    /** The entries that have one of these ids. They are read as the stream is. */
+    /** The billed entries that have one of these ids. They are read as the stream is. */
     Stream<CreditEntry> find(Set<String> creditIds) {
         return candidatesFor(creditIds)
                 .longStream()
+                .filter(this::isBilled)
                 .mapToObj(this::entry)
                 .filter(entry -> creditIds.contains(entry.credit().id()));
     }
@@ -120,7 +138,7 @@ final class BookReader {
                 read = someOf(next, advertiserId == null ? from + wanted : next + 1)
                         .iterator();
             }
-            page.add(read.next());
+            page.add(period != null || request.asBilled() ? asBilled(read.next()) : read.next());
         }
         return new CreditRequests.Entries(CreditEntry.pack(page), page.size() < numbers.length);
     }
@@ -134,7 +152,7 @@ final class BookReader {
         for (int at = 0; at < count; ) {
             for (CreditEntry entry : someOf(first + at, first + count)) {
                 advertisers[at] = entry.credit().advertiserId();
-                amounts[at++] = entry.credit().amountMicros();
+                amounts[at++] = asBilled(entry).credit().amountMicros();
             }
         }
         LongArrays.radixSort(advertisers, amounts);

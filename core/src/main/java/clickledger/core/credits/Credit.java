@@ -53,6 +53,11 @@ public record Credit(
         return WEIGHT_OF_NUMBERS + id.length() + reason.length() + (publicReason == null ? 0 : publicReason.length());
     }
 
+    /** With another amount, and one reason for staff and advertiser. */
+    Credit restated(long micros, String why) {
+        return new Credit(id, advertiserId, micros, kind, why, why, adId, servicePeriod);
+    }
+
     /** The fields in which they differ, as the API names them. */
     List<String> differencesFrom(Credit other) {
         List<String> fields = new ArrayList<>();

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard's ledger of credits and charges. One log orders them all, so an id is unique among all advertisers. */
@@ -36,6 +37,9 @@ public final class CreditKeeper implements Concern {
     public static final String NAME = "credits";
 
     private static final FairQueue.Limits TURNS = new FairQueue.Limits(4, 2, 1024, 3500);
+
+    /** So many of the longest credits take under 1 MiB. */
+    private static final int REVERSALS_AN_ENTRY = 100;
 
     sealed interface Entry {}
 
@@ -49,7 +53,11 @@ public final class CreditKeeper implements Concern {
     @Format(value = "credits.log.cut", since = 3)
     record Cut(long cutMs) implements Entry {}
 
-    private record Recounting(Recount request, CompletableFuture<Recounted> result) {}
+    /** Entries that repeat an id, as a quorum's recount has found. Each gets one reversal, and neither is billed. */
+    @Format(value = "credits.log.reverse", since = 4)
+    record Reverse(long stampMs, byte[] repeats) implements Entry {}
+
+    private record Recounting(Recount request, int unbilled, CompletableFuture<Recounted> result) {}
 
     private final ControlContext control;
     private final ReplicaContext context;
@@ -104,10 +112,27 @@ public final class CreditKeeper implements Concern {
         return store.read(context.loop()::blocking, book -> book.postings(period, map));
     }
 
+    /** Reverses the entries of these numbers, which repeat an id. That is safe to repeat. */
+    public CompletableFuture<?> reverse(List<Long> numbers) {
+        CompletableFuture<?> logged = completedFuture(Done.DONE);
+        for (List<Long> some : numbers.stream()
+                .gather(Gatherers.windowFixed(REVERSALS_AN_ENTRY))
+                .toList()) {
+            logged = logged.thenCompose(_ -> store.room())
+                    .thenCompose(_ -> store.read(
+                            context.loop()::blocking,
+                            book -> CreditEntry.pack(
+                                    some.stream().map(book::entry).toList())))
+                    .thenCompose(repeats -> control.propose(new Reverse(nextStampMs(), repeats)));
+        }
+        return logged;
+    }
+
     @Override
     public Object apply(Object entry) {
         switch ((Entry) entry) {
             case Cut(long cutMs) -> store.raiseFloor(cutMs);
+            case Reverse reverse -> store.reverse(reverse.stampMs(), CreditEntry.unpack(reverse.repeats()));
             case Enter enter -> {
                 if (enter.firstNumber() != store.book().endNumber()) {
                     return false;
@@ -208,14 +233,25 @@ public final class CreditKeeper implements Concern {
                     Refusal.Code.UNAVAILABLE,
                     "it has not reached the cut of " + BillingCalendar.name(request.period())));
         }
+        int unbilled = store.book().unbilled().size();
         if (lastRecount == null
+                || lastRecount.unbilled() != unbilled
                 || !lastRecount.request().equals(request)
                 || lastRecount.result().isCompletedExceptionally()) {
             ShardMap map = context.shardMap();
             lastRecount = new Recounting(
                     request,
+                    unbilled,
                     store.read(context.loop()::blocking, book -> CreditRecount.of(book, calendar, map, request)));
         }
-        return lastRecount.result().copy();
+        return lastRecount.result().thenApply(recounted -> {
+            if (recounted.repeats() != null && !context.allows(FormatGate.REVERSED_REPEATS)) {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT,
+                        "credit entry " + recounted.repeats().getFirst()
+                                + " repeats a credit_id, and is reversed once you finish the upgrade");
+            }
+            return recounted;
+        });
     }
 }

@@ -25,11 +25,15 @@ import java.util.Set;
 final class CreditRecount {
     private static final int IDS_AT_ONCE = 100_000;
 
+    /** The next recount finds the rest. */
+    private static final int MAX_REPEATS = 10_000;
+
     private final BookReader book;
     private final ShardMap map;
     private final MessageDigest digest = Sha256.newDigest();
     private final List<CreditPostings.Total> totals;
-    private final Set<String> uncheckedIds = new HashSet<>();
+    private final List<String> uncheckedIds = new ArrayList<>();
+    private final List<Long> repeats = new ArrayList<>();
     private long next;
 
     private CreditRecount(BookReader book, ShardMap map, long firstNumber) {
@@ -45,7 +49,9 @@ final class CreditRecount {
         recount.addStamped(calendar.cutMs(request.period() - 1), calendar.cutMs(request.period()));
         recount.checkIds();
         return new CreditRequests.Recounted(
-                HexFormat.of().formatHex(recount.digest.digest()), ByShard.inIdOrder(recount.totals));
+                HexFormat.of().formatHex(recount.digest.digest()),
+                ByShard.inIdOrder(recount.totals),
+                recount.repeats.isEmpty() ? null : List.copyOf(recount.repeats));
     }
 
     private void addStamped(long fromMs, long cutMs) {
@@ -57,16 +63,14 @@ final class CreditRecount {
                 if (entry.number() != next || entry.stampMs() < fromMs) {
                     throw new Refusal(Refusal.Code.CONFLICT, "credit entry " + next + " is out of order");
                 }
-                add(entry);
+                add(book.asBilled(entry));
             }
         }
     }
 
     private void add(CreditEntry entry) {
         Credit credit = entry.credit();
-        if (!uncheckedIds.add(credit.id())) {
-            throw enteredTwice(entry);
-        }
+        uncheckedIds.add(credit.id());
         digest.update(lineOf(entry).getBytes(UTF_8));
         int shard = map.ledgerShardOf(credit.advertiserId()).index();
         totals.set(shard, totals.get(shard).plus(credit.advertiserId(), CreditSum.of(credit.amountMicros())));
@@ -76,20 +80,25 @@ final class CreditRecount {
         }
     }
 
+    /** Only the first entry of an id is billed, and that one always is. */
     private void checkIds() {
         long firstUnchecked = next - uncheckedIds.size();
-        for (long number : book.candidatesFor(uncheckedIds).toLongArray()) {
-            if (number < firstUnchecked
-                    && uncheckedIds.contains(book.entry(number).credit().id())) {
-                throw enteredTwice(book.entry(number));
+        Set<String> taken = new HashSet<>();
+        book.candidatesFor(Set.copyOf(uncheckedIds))
+                .longStream()
+                .filter(number -> number < firstUnchecked)
+                .forEach(number -> taken.add(book.entry(number).credit().id()));
+        for (int at = 0; at < uncheckedIds.size(); at++) {
+            long number = firstUnchecked + at;
+            boolean isFirst = taken.add(uncheckedIds.get(at));
+            if (isFirst && !book.isBilled(number)) {
+                throw new Refusal(Refusal.Code.CONFLICT, "credit entry " + number + " is no repeat, but is not billed");
+            }
+            if (!isFirst && book.isBilled(number) && repeats.size() < MAX_REPEATS) {
+                repeats.add(number);
             }
         }
         uncheckedIds.clear();
-    }
-
-    private static Refusal enteredTwice(CreditEntry entry) {
-        return new Refusal(
-                Refusal.Code.CONFLICT, "credit entry " + entry.number() + " shares its credit_id with another");
     }
 
     /** docs/internals/credits.md specifies the bytes, which never change. */

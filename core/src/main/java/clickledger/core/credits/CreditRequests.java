@@ -1,6 +1,7 @@
 package clickledger.core.credits;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.Request;
@@ -73,16 +74,27 @@ public final class CreditRequests {
     @Format(value = "credits.find", since = 3)
     public record Find(String caller, String creditId) implements Request<Entries> {}
 
-    /** The entries that follow a number, in order. A page of long texts ends early. */
+    /**
+     * The entries that follow a number, in order. A page of long texts ends early.
+     *
+     * @param asBilled whether a repeat and its reversal have the amount 0. In a period's list they always do
+     */
     @Format(value = "credits.list", since = 3)
     public record ListEntries(
             String caller,
             @Nullable Long advertiserId,
             @Nullable Integer period,
             long afterNumber,
-            int limit) implements Request<Entries> {
+            int limit,
+            @Since(4) boolean asBilled)
+            implements Request<Entries> {
+        public ListEntries(
+                String caller, @Nullable Long advertiserId, @Nullable Integer period, long afterNumber, int limit) {
+            this(caller, advertiserId, period, afterNumber, limit, false);
+        }
+
         public ListEntries after(long number) {
-            return new ListEntries(caller, advertiserId, period, number, limit);
+            return new ListEntries(caller, advertiserId, period, number, limit, asBilled);
         }
 
         @Override
@@ -102,7 +114,14 @@ public final class CreditRequests {
     @Format(value = "credits.recount", since = 3)
     public record Recount(int period, long firstNumber) implements Request<Recounted> {}
 
-    /** {@code sha256} is over the period's entries, and {@code totals} has one for each ledger shard. */
+    /**
+     * {@code sha256} is over the period's entries, and {@code totals} has one for each ledger shard.
+     *
+     * @param repeats the numbers of the first entries that repeat an id and are not reversed, if any. The rest is then void
+     */
     @Format(value = "credits.recounted", since = 3)
-    public record Recounted(String sha256, ByShard<CreditPostings.Total> totals) {}
+    public record Recounted(
+            String sha256,
+            ByShard<CreditPostings.Total> totals,
+            @Since(4) @Nullable List<Long> repeats) {}
 }

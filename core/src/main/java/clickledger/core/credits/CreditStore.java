@@ -45,8 +45,16 @@ final class CreditStore {
     }
 
     void add(long stampMs, String author, List<Credit> credits) {
+        growTo(book.plus(stampMs, author, credits));
+    }
+
+    void reverse(long stampMs, List<CreditEntry> repeats) {
+        growTo(book.reversing(stampMs, repeats));
+    }
+
+    private void growTo(CreditBook longer) {
         int before = volumes();
-        book = book.plus(stampMs, author, credits);
+        book = longer;
         if (volumes() > before) {
             Futures.mayBeRefused(fileThrough(volumes()));
         }
@@ -81,7 +89,8 @@ final class CreditStore {
         CreditBook now = book;
         return fileThrough(volumes())
                 .thenApply(filed -> new Concern.Saved(
-                        new CreditBook(filed, List.of(), now.open(), now.floorMs()).encode(), filed.refs()));
+                        new CreditBook(filed, List.of(), now.open(), now.floorMs(), now.unbilled()).encode(),
+                        filed.refs()));
     }
 
     /** Deletes the runs that have been merged, unless a reader or the newest checkpoint needs them. */

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive credits in a history that a control replica has dropped.
+ * Consecutive credits in a history that a control replica has dropped, less the repeats that it had reversed, and their reversals.
  *
  * @param entries at least one
  * @param isCommitted whether they are from a checkpoint. A log's entry may have been cut short, or have come too late to count
@@ -47,8 +47,10 @@ public record DroppedCredits(List<CreditEntry> entries, boolean isCommitted) imp
         Set<CreditVolume> keptVolumes = Set.copyOf(other.filed().volumes());
         Set<CreditEntry> keptEntries = Set.copyOf(other.unfiled());
         Function<List<CreditEntry>, List<byte[]>> asRecord = all -> {
-            List<CreditEntry> rest =
-                    all.stream().dropWhile(keptEntries::contains).toList();
+            List<CreditEntry> rest = all.stream()
+                    .dropWhile(keptEntries::contains)
+                    .filter(entry -> !own.unbilled().contains(entry.number()))
+                    .toList();
             return rest.isEmpty() ? List.of() : List.of(Wire.encode(new Entries(CreditEntry.pack(rest), false)));
         };
         List<Function<FileStore, List<byte[]>>> groups = new ArrayList<>();

@@ -94,6 +94,8 @@ public enum FormatGate {
     // Credits and charges
     /** Credits, their role, and the entry that cuts them before each seal. */
     CREDITS(3),
+    /** A credit that a leader has entered twice is reversed. Until then its period waits. */
+    REVERSED_REPEATS(4),
 
     // Sealing and comparing replicas
     /** A seal names a table by source, and its carried attempts have their source. A preview can be by source. */

@@ -7,7 +7,7 @@ public enum Derived {
     /** A segment's Parquet files, before they are listed. */
     ARCHIVE_FILE,
     MANIFEST,
-    /** What a leader logged of an attempt or a verdict. */
+    /** What a leader logged of an attempt, a verdict or a credit. */
     DECISION,
     /** A locator, or what a checkpoint says of its segment. */
     ID_INDEX,

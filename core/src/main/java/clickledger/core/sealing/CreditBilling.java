@@ -7,12 +7,15 @@ import clickledger.core.credits.CreditRequests;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,8 @@ final class CreditBilling {
         return credits.postings(period)
                 .thenCompose(summed -> ReplicaPoll.of(context.shards(), ShardId.CONTROL, "credits", request, TIMEOUT_MS)
                         .confirming(recounted -> recounted.totals().equals(summed.map(CreditPostings::total)))
+                        .thenCompose(recounted ->
+                                recounted.repeats() == null ? completedFuture(recounted) : reverse(recounted.repeats()))
                         .thenApply(recounted -> {
                             CreditSum sum = recounted.totals().values().stream()
                                     .map(CreditPostings.Total::sum)
@@ -87,6 +92,16 @@ final class CreditBilling {
                                     : new Seal.Credits(firstNumber, sum, recounted.sha256());
                             return Done.DONE;
                         }));
+    }
+
+    /** It fails in the end, so that the period is summed and recounted again. */
+    private CompletableFuture<CreditRequests.Recounted> reverse(List<Long> repeats) {
+        return credits.reverse(repeats).thenApply(_ -> {
+            String found = "a leader had entered credits of " + BillingCalendar.name(period) + " twice; reversed "
+                    + repeats.size() + ", from entry " + repeats.getFirst() + " on";
+            context.mended(Derived.DECISION, found);
+            throw new Refusal(Refusal.Code.CONFLICT, found);
+        });
     }
 
     /**

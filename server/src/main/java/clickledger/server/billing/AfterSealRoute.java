@@ -148,7 +148,12 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
         long lastSealed =
                 sealed == null ? 0 : sealed.firstNumber() + sealed.sum().count() - 1;
         CreditRequests.ListEntries later = new CreditRequests.ListEntries(
-                call.caller().name(), asked.advertiserId(), null, lastSealed, CREDITS_A_PAGE);
+                call.caller().name(),
+                asked.advertiserId(),
+                null,
+                lastSealed,
+                CREDITS_A_PAGE,
+                node.allows(FormatGate.REVERSED_REPEATS));
         return CreditPage.forEach(node.forCall(call), later, entry -> {
                     Credit credit = entry.credit();
                     if (Objects.equals(credit.servicePeriod(), asked.day())

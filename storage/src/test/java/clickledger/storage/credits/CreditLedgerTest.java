@@ -16,8 +16,10 @@ import clickledger.core.io.FileRef;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.time.ClusterClock;
 import clickledger.testkit.CreditModel;
 import clickledger.testkit.CreditModel.Answer;
 import clickledger.testkit.LoneControl;
@@ -187,7 +189,72 @@ class CreditLedgerTest {
     }
 
     @Test
-    void theRecountFindsAnIdThatALeaderEnteredTwice() {
+    void untilTheUpgradeIsFinishedTheRecountRefusesAnIdThatALeaderEnteredTwice() {
+        enterOneTwice();
+
+        assertThat(ask(new CreditRequests.Recount(DAY, 1)).totals().values().stream()
+                        .mapToLong(total -> total.sum().count())
+                        .sum())
+                .isEqualTo(FIVE_VOLUMES);
+        assertThatThrownBy(() -> ask(new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1)))
+                .hasMessage("credit entry 70001 repeats a credit_id, and is reversed once you finish the upgrade");
+    }
+
+    @Test
+    void aRepeatIsReversedOnceAndNeitherIsBilled() {
+        formatVersion = 4;
+        enterOneTwice();
+        CreditRequests.Recount recount = new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1);
+        assertThat(ask(recount).repeats()).containsExactly(FIVE_VOLUMES + 1L);
+
+        for (int time = 0; time < 2; time++) {
+            reverse(FIVE_VOLUMES + 1);
+            assertThat(ask(recount).repeats()).isNull();
+            control.restart();
+        }
+
+        assertThat(amounts(list(null, null, FIVE_VOLUMES, 10))).containsExactly(100L, 100L, -100L);
+        assertThat(amounts(list(null, DAY + 1, 0, 10))).containsExactly(0L);
+        assertThat(amounts(list(7L, DAY + 2, 0, 10))).containsExactly(0L);
+        assertThat(amounts(ask(new ListEntries("reader", 7L, null, FIVE_VOLUMES, 10, true))
+                        .unpack()))
+                .containsExactly(0L, 0L);
+        assertThat(ask(new CreditRequests.Find("reader", "c5")).unpack())
+                .extracting(CreditEntry::number)
+                .containsExactly(6L);
+        assertThat(store(plain(5, 6))).containsExactly(Answer.DUPLICATE);
+    }
+
+    @Test
+    void theRecountRefusesTheReversalOfWhatIsNoRepeat() {
+        formatVersion = 4;
+        enterOneTwice();
+
+        reverse(6);
+
+        assertThatThrownBy(() -> ask(new CreditRequests.Recount(DAY, 1)))
+                .hasMessage("credit entry 6 is no repeat, but is not billed");
+    }
+
+    /** As the sealer would. */
+    private void reverse(long number) {
+        List<CreditKeeper> keeper = new ArrayList<>();
+        ControlReplica.edit(
+                control.checkpoint(),
+                concerns -> keeper.add(new CreditKeeper(
+                        new ControlContext(CreditKeeper.NAME, control),
+                        concerns.get(CreditKeeper.NAME),
+                        new ClusterClock(new ControlContext("clock", control), concerns.get("clock")))));
+        var _ = keeper.getFirst().reverse(List.of(number));
+        control.loop().run(0);
+    }
+
+    private static List<Long> amounts(List<CreditEntry> entries) {
+        return entries.stream().map(entry -> entry.credit().amountMicros()).toList();
+    }
+
+    /** The entry 70,001, of the second day, repeats entry 6. */
+    private void enterOneTwice() {
         List<byte[]> logged = new ArrayList<>();
         LoneControl wrong = new LoneControl(SPEC) {
             @Override
@@ -209,13 +276,6 @@ class CreditLedgerTest {
         var _ = control.propose(logged.getLast());
         nowMs = SPEC.calendar().cutMs(DAY + 1);
         store(plain(-1, 0));
-
-        assertThat(ask(new CreditRequests.Recount(DAY, 1)).totals().values().stream()
-                        .mapToLong(total -> total.sum().count())
-                        .sum())
-                .isEqualTo(FIVE_VOLUMES);
-        assertThatThrownBy(() -> ask(new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1)))
-                .hasMessage("credit entry 6 shares its credit_id with another");
     }
 
     @Test
