@@ -1,4 +1,4 @@
-# A growth past a lost file stopped all sealing (open for files of attempts)
+# A growth past a lost file stopped all sealing
 
 **Found by** the independent check of the core in 0.4.1, made by a model, from reading the fix of [K127](2027-01-09-k127-lost-file-blocks-growth.md). That fix brought it in.
 It takes one file of a sealed day that all replicas have lost, and a growth onto a new node. No click is lost, and `status` names the file.
@@ -14,10 +14,21 @@ The child's node has no index, and can make one only from all the day's files. `
 
 **A wrong guess.** A first script grew within the one node, and held. An index is named after its day's files, so a child shares that of a parent on its node.
 
-**Fix, in part.** Before the fence, a child no longer does without a file of verdicts, so the growth waits and names the file, as in 0.4.0. It does so whatever the file's age.
+**Fix for files of verdicts.** Before the fence, a child no longer does without a file of verdicts, so the growth waits and names the file, as in 0.4.0. It does so whatever the file's age.
 That is the case in which any verdict at all stopped the seal. `InheritedFilesTest.aLostFileOfVerdictsHoldsTheFenceUpUntilItIsBack` failed without it.
 
-**What is left.** After a growth past a lost file of attempts, a void that names a time near that file's day needs the day's index, which the child's node can't make.
-A recount that moves to another replica meets the same. Waiting for those files too would bring K127 back whole. To end both, a recount must be able to fetch another node's index.
+**Fix for files of attempts.** After a growth past one of those, a void that named a time near its day needed that day's index. Waiting for them too would have brought K127 back whole.
+So a recount that can't make an index now borrows it, checks all its blocks, and keeps it. An index is named after the hashes of its day's files, so the parent's fits.
+It is still the recount's own kind of evidence: rows are read from the archive, and one in the lost file still holds the seal, as it would on the parent.
 
-**The test** of that is `known-issues/promises/growth_past_lost_attempts.py`. On the fix, it stopped the seal in both runs, with voids of clicks in the day's other file. The old node alone had sealed such a void, and the control passed. It has none in Java.
+A loan could have made two recounts share one wrong index, and so overrule a right ledger. So a node lends only what it has made, a replica of the same shard is not asked, and a second opinion fails if it has borrowed.
+That needs a flag in the request, so loans begin with `upgrade finish`.
+
+An index of the day's remaining files was rejected by reasoning: it would take a lost row for one that never was.
+
+**Cost.** Each recount that needs such a day first tries to make the index, and so hashes that day's files up to the lost one.
+
+**What is left.** Only the nodes that recounted the parent have the index. If they are gone before the first loan, the seal waits for the file, as it would with no growth. So does an adjustment. The first has no test.
+
+**Tests.** `RecountServiceTest.borrowsTheIndexOfADayThatHasLostAFileButNotForASecondOpinion`, which failed without the loan, and `WrongRecountTest.onlyASecondOpinionIsToldToBorrowNoIndex`.
+No Java test covers the loan's way between two nodes. The check's script `growth_past_lost_attempts.py` did, with voids of clicks in the day's other file. It stopped the seal before the fix, and held after it, once with and once without the loss. K127's script passed both ways too.

@@ -4,10 +4,12 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * A folder with an {@link IndexFile} for each {@link ArchiveDay}. It is a cache: each is made from files whose SHA-256 was
  * checked, and named after those hashes, so one that is lost or was made from another archive costs only time.
+ * One that can't be made is borrowed, and kept under another name, so that it is never taken for this node's own.
  */
 final class DayIndexes {
     /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
@@ -26,9 +29,11 @@ final class DayIndexes {
 
     private static final int MAX_BYTES_PER_KEY = 8;
     private static final int BYTES_TO_SORT_A_KEY = 32;
-    private static final Pattern NAME = Pattern.compile("(attempts|verdicts)-([-0-9]{10})-\\p{XDigit}+\\.index");
+    private static final Pattern NAME =
+            Pattern.compile("(attempts|verdicts)-([-0-9]{10})-\\p{XDigit}+\\.index(\\.borrowed)?");
 
     private final Path folder;
+    private final IndexLenders lenders;
     private final ProvenArchive archive;
     private final Scratch scratch;
     private final Limits limits;
@@ -36,8 +41,9 @@ final class DayIndexes {
     private final long hashSample;
 
     /** @param scratch on the folder's disk */
-    DayIndexes(Path folder, Database database, ProvenArchive archive, Scratch scratch, Limits limits) {
-        this.folder = folder;
+    DayIndexes(OldRows.Indexed where, Database database, ProvenArchive archive, Scratch scratch, Limits limits) {
+        folder = where.folder();
+        lenders = where.lenders();
         this.database = database;
         this.archive = archive;
         this.scratch = scratch;
@@ -46,7 +52,7 @@ final class DayIndexes {
         this.hashSample = database.number("SELECT xor(hash_of('short'), hash_of(repeat('and long', 9)))");
     }
 
-    /** Makes it if need be. Empty if the disk has no room for it. It leaves the database with the threads to scan the day. */
+    /** Makes or borrows it if need be. Empty if the disk has no room for it. It leaves the database with the threads to scan the day. */
     Optional<Path> of(ArchiveDay day) {
         database.useThreads(limits.forRows(day.slots()).threads());
         String sources = day.segments().stream()
@@ -57,7 +63,45 @@ final class DayIndexes {
                         day.kind().label(),
                         LocalDate.ofEpochDay(day.number()),
                         Hashing.of(sources).substring(0, 32)));
-        return Files.exists(path) || make(day, path) ? Optional.of(path) : Optional.empty();
+        try {
+            return Files.exists(path) || make(day, path) ? Optional.of(path) : Optional.empty();
+        } catch (BrokenArchiveException broken) {
+            return Optional.of(borrow(path.getFileName().toString(), broken));
+        }
+    }
+
+    private Path borrow(String name, BrokenArchiveException broken) {
+        Path path = folder.resolve(name + ".borrowed");
+        Iterator<IndexLenders.Lender> untried = lenders.of(name, broken.file()).iterator();
+        while (!Files.exists(path)) {
+            if (!untried.hasNext()) {
+                throw broken;
+            }
+            try {
+                copy(untried.next(), path);
+            } catch (IOException e) {
+                broken.addSuppressed(e);
+            }
+        }
+        return path;
+    }
+
+    private void copy(IndexLenders.Lender lender, Path path) throws IOException {
+        Path draft = scratch.resolve("index");
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            long offset = 0;
+            for (byte[] piece = lender.piece(0); piece.length > 0; piece = lender.piece(offset)) {
+                out.write(piece);
+                offset += piece.length;
+                RecountProgress.step(RecountProgress.PAGE);
+            }
+        }
+        // Otherwise a lender's damaged index would keep the next lender from being asked.
+        try (IndexFile index = new IndexFile(draft)) {
+            index.scan(0, Long.MAX_VALUE, _ -> {});
+        }
+        Files.createDirectories(folder);
+        Files.move(draft, path, ATOMIC_MOVE);
     }
 
     private boolean make(ArchiveDay day, Path path) {

@@ -9,7 +9,11 @@ public sealed interface OldRows {
     OldRows IN_WHOLE_FILES = new Carried(null, null);
 
     /** It looks them up in the archive, with indexes that it keeps in a folder. Recounts of one shard can share that. */
-    record Indexed(Path folder) implements OldRows {}
+    record Indexed(Path folder, IndexLenders lenders) implements OldRows {
+        public Indexed(Path folder) {
+            this(folder, IndexLenders.NONE);
+        }
+    }
 
     /** The recount that sealed the period has looked them up. A kind with no rows has no file. */
     record Carried(SegmentFiles.@Nullable File attempts, SegmentFiles.@Nullable File verdicts) implements OldRows {

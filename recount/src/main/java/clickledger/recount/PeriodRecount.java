@@ -227,8 +227,8 @@ public final class PeriodRecount implements AutoCloseable {
     public void indexForNextPeriod() {
         long firstDay = Math.floorDiv(borders.wholeFromMs() - 1, DAY_MS) + 1;
         long lastDay = Math.floorDiv(borders.wholeFromMs() - 1 + borders.endMs() - borders.startMs(), DAY_MS);
-        if (oldRows instanceof OldRows.Indexed(Path folder) && throughMs >= (lastDay + 1) * DAY_MS) {
-            DayIndexes.deleteOutOfReach(folder, lastDay);
+        if (oldRows instanceof OldRows.Indexed indexed && throughMs >= (lastDay + 1) * DAY_MS) {
+            DayIndexes.deleteOutOfReach(indexed.folder(), lastDay);
             List<ArchiveDay> days = LongStream.rangeClosed(firstDay, lastDay)
                     .boxed()
                     .flatMap(number -> Stream.of(Kind.values()).map(kind -> ArchiveDay.of(archive, kind, number)))
@@ -238,7 +238,7 @@ public final class PeriodRecount implements AutoCloseable {
                 return;
             }
             try (Database database = open(throughMs, throughMs, room())) {
-                DayIndexes indexes = new DayIndexes(folder, database, archive, scratch, limits);
+                DayIndexes indexes = new DayIndexes(indexed, database, archive, scratch, limits);
                 for (ArchiveDay day : days) {
                     var _ = indexes.of(day);
                 }
@@ -387,11 +387,11 @@ public final class PeriodRecount implements AutoCloseable {
     private OldRowSource oldRows(Database database, HashSlice ids) {
         return switch (oldRows) {
             case OldRows.Carried files -> new OldRowSource.FromCarried(database, archive, files);
-            case OldRows.Indexed(Path folder) ->
+            case OldRows.Indexed indexed ->
                 new OldRowFinder(
                         database,
                         archive,
-                        new DayIndexes(folder, database, archive, scratch, limits),
+                        new DayIndexes(indexed, database, archive, scratch, limits),
                         ids,
                         borders.wholeFromMs());
         };

@@ -6,9 +6,13 @@ import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.core.sealing.Recounting;
 import clickledger.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +43,28 @@ class WrongRecountTest {
                 .map(HostReport.Mended::kind)
                 .contains(Derived.RECOUNT.label(), Derived.COUNTS.label());
         assertThat(toldToForget).containsExactly(wrongNode);
+    }
+
+    /** Otherwise one wrong index, which both recounts had borrowed, could overrule the ledger. */
+    @Test
+    void onlyASecondOpinionIsToldToBorrowNoIndex() {
+        Schedule schedule = new Schedule(1, Setup.small(16, true, 200), real -> real);
+        ModelRecount right = new ModelRecount(schedule.world(), new ArchiveRows());
+        Map<List<Object>, List<Boolean>> asked = new HashMap<>();
+        schedule.world().serveNodeRequests((node, request) -> {
+            if (request instanceof Recounting.Recount recount) {
+                asked.computeIfAbsent(List.of(recount.shard(), recount.period()), _ -> new ArrayList<>())
+                        .add(recount.ownIndexes());
+            }
+            return right.answer(node, request);
+        });
+        for (int step = 0; step < 10; step++) {
+            schedule.sendThenSkip(20, 6 * 3_600_000);
+        }
+
+        schedule.auditEnd(schedule.sealAll());
+
+        assertThat(asked.values()).noneMatch(List::getFirst).anyMatch(each -> each.contains(true));
     }
 
     private static Object withoutRows(Object answer) {

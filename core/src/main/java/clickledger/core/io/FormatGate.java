@@ -100,6 +100,8 @@ public enum FormatGate {
     // Sealing and comparing replicas
     /** A seal names a table by source, and its carried attempts have their source. A preview can be by source. */
     SOURCES(3),
+    /** A recount borrows an index that it can't make, and a second opinion says that it must not. */
+    BORROWED_INDEXES(4),
 
     // Files, backups and tokens
     /** Old files may leave the replicas for two buckets. */

@@ -87,7 +87,11 @@ final class Recounter {
             turnTo(finishedOn);
         }
         finishedOn = NO_NODE;
-        Recounting.Recount request = new Recounting.Recount(shard, period, context.allows(FormatGate.SOURCES));
+        Recounting.Recount request = new Recounting.Recount(
+                shard,
+                period,
+                context.allows(FormatGate.SOURCES),
+                toAvoid != null && context.allows(FormatGate.BORROWED_INDEXES));
         askThoseLeft(request);
         CompletableFuture<Recounting.Progress> answer = call(request, POLL_TIMEOUT_MS);
         int asked = node;

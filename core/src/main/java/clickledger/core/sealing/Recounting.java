@@ -32,10 +32,14 @@ public final class Recounting {
     @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
-    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source, and the attempts that were too old. */
+    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source, and the attempts that were too old.
+     * With {@code ownIndexes} it fails if it has used an index that another node made. */
     @Format("recount.run")
     public record Recount(
-            ShardId shard, int period, @Since(3) boolean withSources) implements Request<Progress> {}
+            ShardId shard,
+            int period,
+            @Since(3) boolean withSources,
+            @Since(4) boolean ownIndexes) implements Request<Progress> {}
 
     /** Others have overruled the node's recount, so it drops that and its indexes of old rows, which may be the cause. */
     @Format(value = "recount.forget", since = 2)

@@ -6,15 +6,18 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
+import clickledger.recount.IndexLenders;
+import clickledger.server.recount.IndexLoans;
 import clickledger.server.recount.LocalArchives;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows the recount the archives of this node's click replicas, and nothing else of them. */
-record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implements LocalArchives {
+record HostedArchives(RaftHost host, OffloadReader buckets, IndexLoans loans, Path dataDir) implements LocalArchives {
     @Override
     public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
         return host.handle(shard, page).thenApply(ArchiveManifest.class::cast);
@@ -40,6 +43,11 @@ record HostedArchives(RaftHost host, OffloadReader buckets, Path dataDir) implem
     @Override
     public Optional<byte[]> offloadedPiece(ShardId shard, String name, long offset, int maxBytes) {
         return onlyInBuckets(shard, name).map(file -> buckets.read(shard, file, offset, maxBytes));
+    }
+
+    @Override
+    public List<IndexLenders.Lender> lendersOf(ShardId shard, String indexName) {
+        return loans.lendersOf(shard, indexName);
     }
 
     @Override

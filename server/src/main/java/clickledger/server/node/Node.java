@@ -36,12 +36,14 @@ import clickledger.server.admin.health.SideDisks;
 import clickledger.server.audit.SourcesRoute;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;
+import clickledger.server.recount.IndexLoans;
 import clickledger.server.recount.RecountService;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -139,7 +141,12 @@ public final class Node implements AutoCloseable {
                 transport,
                 router,
                 () -> leads.getAsBoolean() && directory.allows(FormatGate.OFFLOAD)));
-        own(RecountService.start(config, transport, new HostedArchives(host, offload.reader(), config.dataDir())));
+        IndexLoans loans = new IndexLoans(
+                transport,
+                RecountService.folderOf(config),
+                () -> directory.allows(FormatGate.BORROWED_INDEXES) ? peers.nodes() : List.of());
+        own(RecountService.start(
+                config, transport, new HostedArchives(host, offload.reader(), loans, config.dataDir())));
 
         NodeServices services = new NodeServices(
                 config.spec(),

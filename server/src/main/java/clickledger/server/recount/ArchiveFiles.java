@@ -47,14 +47,16 @@ public final class ArchiveFiles {
         }
         return archives.offloadedPiece(request.shard(), request.name(), request.offset(), PIECE_BYTES)
                 .map(Piece::new)
-                .orElseGet(() -> readHere(archives, request));
+                .orElseGet(() -> pieceOf(
+                        archives.file(request.shard(), request.name()),
+                        request.offset(),
+                        "this replica of " + request.shard()));
     }
 
-    private static Piece readHere(LocalArchives archives, ReadPiece request) {
-        Path file = archives.file(request.shard(), request.name());
+    static Piece pieceOf(Path file, long offset, String holder) {
         ColdCalls.Call<Piece> read = () -> {
             try (InputStream in = Files.newInputStream(file)) {
-                in.skipNBytes(request.offset());
+                in.skipNBytes(offset);
                 return new Piece(in.readNBytes(PIECE_BYTES));
             }
         };
@@ -62,9 +64,9 @@ public final class ArchiveFiles {
             // A virtual thread that waits for a file holds one of the few threads that carry them all.
             return Files.isSymbolicLink(file) ? ColdCalls.impatiently(() -> ColdCalls.call(read)) : read.call();
         } catch (NoSuchFileException _) {
-            throw new Refusal(Refusal.Code.NOT_FOUND, "this replica of " + request.shard() + " has no such file");
+            throw new Refusal(Refusal.Code.NOT_FOUND, holder + " has no such file");
         } catch (IOException e) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "can't read " + request.name() + ": " + e.getMessage());
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "can't read " + file.getFileName() + ": " + e.getMessage());
         }
     }
 }

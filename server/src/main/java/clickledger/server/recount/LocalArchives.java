@@ -3,7 +3,9 @@ package clickledger.server.recount;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.replica.ShardId;
+import clickledger.recount.IndexLenders;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +27,11 @@ public interface LocalArchives {
     /** Nothing unless the file is offloaded. It waits for a bucket. */
     default Optional<byte[]> offloadedPiece(ShardId shard, String name, long offset, int maxBytes) {
         return Optional.empty();
+    }
+
+    /** The nodes that may have this index of one of the shard's days. */
+    default List<IndexLenders.Lender> lendersOf(ShardId shard, String indexName) {
+        return List.of();
     }
 
     /** Has the file checked, and repaired from another replica. */

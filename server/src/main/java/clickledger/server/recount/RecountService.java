@@ -190,6 +190,9 @@ public final class RecountService implements AutoCloseable {
     private synchronized Job startJob(Recount request) {
         Job job = new Job(run(request.shard(), request.period(), recount -> {
             findings.keep(request.shard(), recount.finish());
+            if (request.ownIndexes()) {
+                recount.requireOwnIndexes();
+            }
             return recount.result(request.withSources());
         }));
         jobs.put(request, job);

@@ -23,6 +23,7 @@ import clickledger.recount.CarriedRows;
 import clickledger.recount.Counts;
 import clickledger.recount.HandOver;
 import clickledger.recount.Hashing;
+import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
 import clickledger.recount.OldRows;
 import clickledger.recount.PeriodBorders;
@@ -74,6 +75,7 @@ final class ShardRecount implements AutoCloseable {
     private final long cutMs;
     private final SourceSums sources;
     private @Nullable Written written;
+    private @Nullable String doneWithout;
 
     private record Written(
             List<CarriedFile> carried, @Nullable List<CarriedFile> sources) {
@@ -112,7 +114,7 @@ final class ShardRecount implements AutoCloseable {
                 limits,
                 scratch,
                 carried == null
-                        ? new OldRows.Indexed(scratch.resolve(INDEXES))
+                        ? new OldRows.Indexed(scratch.resolve(INDEXES), this::lendersOf)
                         : new OldRows.Carried(
                                 carriedOf(SegmentFiles.Kind.ATTEMPTS, carried),
                                 carriedOf(SegmentFiles.Kind.VERDICTS, carried)));
@@ -141,6 +143,19 @@ final class ShardRecount implements AutoCloseable {
 
     boolean isSound() {
         return wholeHistory().allMatch(PeriodRecount::isSound);
+    }
+
+    /** A second opinion must not share the first one's indexes. */
+    void requireOwnIndexes() {
+        if (doneWithout != null) {
+            throw new BrokenArchiveException(doneWithout, "is needed for a second recount, which borrows no index");
+        }
+    }
+
+    private List<IndexLenders.Lender> lendersOf(String indexName, String brokenFile) {
+        doneWithout = brokenFile;
+        archives.reportDamage(id, brokenFile);
+        return archives.lendersOf(id, indexName);
     }
 
     /** Counts as far as this replica holds the archive without a gap. */

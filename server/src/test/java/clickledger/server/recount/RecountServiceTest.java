@@ -31,6 +31,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
 import clickledger.recount.Hashing;
+import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -52,6 +53,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +80,7 @@ class RecountServiceTest {
     private final Set<Long> described = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> onOpen = _ -> {};
     private volatile BooleanSupplier isWarming = () -> false;
+    private volatile Function<String, List<IndexLenders.Lender>> lenders = _ -> List.of();
     private volatile long archivedThroughMs = CUT_MS;
     private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     private DiskFileStore store;
@@ -363,7 +366,7 @@ class RecountServiceTest {
             }
         };
         try {
-            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true)));
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true, false)));
             awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null)));
         } finally {
             diskReturns.complete(Done.DONE);
@@ -386,7 +389,7 @@ class RecountServiceTest {
             }
         };
         try {
-            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true)));
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD, true, false)));
         } finally {
             isDying.set(false);
         }
@@ -493,11 +496,58 @@ class RecountServiceTest {
                 .until(() -> service.findings(read).join().equals(sound));
     }
 
-    /** Each request waits for the recount, for a while. */
+    /** As a child on a new node does, whose parent's node made the index before the file was lost. */
+    @Test
+    void borrowsTheIndexOfADayThatHasLostAFileButNotForASecondOpinion() throws IOException {
+        archive("lost", 1, START_MS - 3 * DAY_MS);
+        for (int day = -3; day <= 0; day++) {
+            archive("chain", 1, START_MS + day * DAY_MS);
+        }
+        Recounting.Result expected = result();
+        assertThat(expected.duplicates()).isOne();
+        String lost = segments.getFirst().attempts().ref().name();
+        Path away = Files.move(store.directory().resolve(lost), scratch.resolveSibling("away"));
+        Path parents = scratch.resolve(ShardRecount.INDEXES);
+        lenders = name -> List.of(
+                _ -> {
+                    throw new IOException("it has none");
+                },
+                offset -> offset == 0 ? new byte[5000] : new byte[0],
+                offset -> ArchiveFiles.pieceOf(parents.resolve(name), offset, "it")
+                        .bytes());
+
+        moveToTheChildsNode();
+        assertThat(result()).isEqualTo(expected);
+        assertThat(damaged).contains(lost);
+
+        lenders = _ -> List.of();
+        moveToTheChildsNode();
+        assertThat(result()).as("with no lender any more").isEqualTo(expected);
+        assertThatThrownBy(() -> result(true)).hasMessageContaining(lost + " is needed for a second recount");
+
+        Files.move(away, store.directory().resolve(lost));
+        moveToTheChildsNode();
+        assertThat(result(true)).isEqualTo(expected);
+    }
+
+    private void moveToTheChildsNode() {
+        service.close();
+        service = new RecountService(
+                spec(START_MS - 2000 * DAY_MS, 0),
+                new Archives(),
+                new Limits(1, 1 << 28, 1 << 28),
+                scratch.resolveSibling("child"));
+    }
+
     private Recounting.Result result() {
+        return result(false);
+    }
+
+    /** Each request waits for the recount, for a while. */
+    private Recounting.Result result(boolean ownIndexes) {
         Recounting.Result result = null;
         while (result == null) {
-            result = service.recount(new Recounting.Recount(SHARD, PERIOD, true))
+            result = service.recount(new Recounting.Recount(SHARD, PERIOD, true, ownIndexes))
                     .join()
                     .result();
         }
@@ -554,6 +604,11 @@ class RecountServiceTest {
         @Override
         public boolean isOnlyInBuckets(ShardId shard, String name) {
             return offloaded.contains(name);
+        }
+
+        @Override
+        public List<IndexLenders.Lender> lendersOf(ShardId shard, String indexName) {
+            return lenders.apply(indexName);
         }
 
         @Override
