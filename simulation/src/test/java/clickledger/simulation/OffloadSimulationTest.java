@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -106,13 +107,7 @@ class OffloadSimulationTest {
 
     @Test
     void aChildDeletesWhatItHasInheritedAndALaterOneNeverGetsIt() {
-        GrowthOperator operator = new GrowthOperator(script.world);
-        script.schedule.work(30, 2);
-        operator.want(1);
-        operator.awaitEnd();
-        script.age(20);
-        script.offloadAll();
-        script.awaitEviction();
+        GrowthOperator operator = growAndOffload();
 
         script.failingShare = 1;
         operator.want(2);
@@ -122,6 +117,35 @@ class OffloadSimulationTest {
         script.schedule.work(20, 0);
         script.schedule.audit(script.schedule.sealAll());
         assertThat(script.copiesLeft()).isEmpty();
+    }
+
+    /** These logs are far too short to be trimmed for their size. */
+    @Test
+    void aNewReplicaReplaysNoOffloadedDay() {
+        script.world.nodes().forEach(node -> node.setLogKeep("1g"));
+        restartAll();
+        growAndOffload();
+        restartAll();
+
+        script.failingShare = 1;
+        Node emptied = script.world.node(1);
+        emptied.crash();
+        emptied.mount(emptied.newDisk(), emptied.configDisk());
+        emptied.start();
+        Set<String> written = new TreeSet<>();
+        for (int step = 0; step < 600; step++) {
+            script.world.scheduler().runFor(100);
+            emptied.dataDisk().paths("click-.*/files/(attempts|verdicts)-.*").stream()
+                    .filter(path -> script.heldTwice(ShardId.click(0), path.substring(path.lastIndexOf('/') + 1))
+                            .isPresent())
+                    .forEach(written::add);
+        }
+
+        assertThat(written).as("offloaded files that it wrote again").isEmpty();
+        assertThat(emptied.ready()).isTrue();
+        assertThat(emptied.report().mends()).isEmpty();
+        script.failingShare = 0;
+        script.schedule.audit(script.schedule.sealAll());
     }
 
     @Test
@@ -476,6 +500,26 @@ class OffloadSimulationTest {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);
         }
+    }
+
+    private GrowthOperator growAndOffload() {
+        GrowthOperator operator = new GrowthOperator(script.world);
+        script.schedule.work(30, 2);
+        operator.want(1);
+        operator.awaitEnd();
+        script.age(20);
+        script.offloadAll();
+        script.awaitEviction();
+        return operator;
+    }
+
+    private void restartAll() {
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+        assertThat(script.world
+                        .scheduler()
+                        .runUntil(() -> script.world.nodes().stream().allMatch(Node::ready), 60_000))
+                .isTrue();
     }
 
     private void offloadSomeDays() {

@@ -159,7 +159,7 @@ class OffloadTest {
                 .contains("clickledger_offload_failing 1"));
         near.start();
         far.start();
-        // Its log is so short that the node has replayed it, and written the file again. It deletes that
+        // If its leader had yet to trim the day from its log, the node has written the file again. It deletes that
         // once a checkpoint has the day, and on a manual clock only a backup brings one about.
         clickledger("backup --dir", directory, "--out", folder.resolve("backup"))
                 .succeeded();

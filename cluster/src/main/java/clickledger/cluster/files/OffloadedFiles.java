@@ -40,7 +40,7 @@ public final class OffloadedFiles {
     }
 
     /** As {@link clickledger.core.offload.Offloaded#covers}. */
-    boolean covers(FileRef listed) {
+    public boolean covers(FileRef listed) {
         return tier != null && tier.known().covers(folder.shard(), listed);
     }
 

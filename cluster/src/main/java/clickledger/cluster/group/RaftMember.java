@@ -294,7 +294,15 @@ public final class RaftMember {
         while (point.isPresent() && point.getAsLong() > log().baseIndex() && roomAfter(point.getAsLong()) < keepBytes) {
             point = disk.trimPoint(point.getAsLong() - 1);
         }
-        long index = point.orElse(-1);
+        trimThrough(point.orElse(-1));
+    }
+
+    /** Lets go of all that a durable checkpoint covers, even if that frees no file. */
+    public void trimAll(long checkpointIndex) {
+        trimThrough(Math.min(checkpointIndex, log().commitIndex()));
+    }
+
+    private void trimThrough(long index) {
         if (index > log().baseIndex()) {
             step(() -> {
                 disk.trim(log().baseAt(index));

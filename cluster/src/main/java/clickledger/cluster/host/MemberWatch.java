@@ -247,6 +247,11 @@ final class MemberWatch {
         member.disk().setLacksRoom(services.space().isLow());
         StoredCheckpoint checkpoint = keeper.folder.checkpoint();
         if (instance != null && checkpoint != null) {
+            if (instance.isLogWhole()
+                    && checkpoint.files().stream().anyMatch(keeper.files().offloaded()::covers)) {
+                // A new replica replays a whole log, and would need the buckets for that.
+                member.trimAll(checkpoint.index());
+            }
             long mostBytes =
                     services.space().isLow() ? 0 : services.config().settings().get(Setting.LOG_KEEP);
             member.trim(

@@ -58,7 +58,7 @@ public interface RaftLog {
     /** The highest index up to {@code index} at which a trim would free a file, if there is one. */
     OptionalLong trimPoint(long index);
 
-    /** Lets go of the entries up to a {@link #trimPoint}, which a durable checkpoint covers. */
+    /** Lets go of the entries up to one that a durable checkpoint covers. Files are freed only up to a {@link #trimPoint}. */
     void trim(Base base);
 
     /** While its disk lacks room, it keeps no trimmed files to write over. */

@@ -42,7 +42,7 @@ public final class Node {
     private final World world;
     private final Scheduler scheduler;
     private final int id;
-    private final String logKeep;
+    private String logKeep;
     private String copyRate = Setting.COPY_RATE.fallback();
     private final Promises promises = new Promises(this);
     private final DamageExcuses excuses = new DamageExcuses(this);
@@ -433,6 +433,11 @@ public final class Node {
     /** From its next start on. */
     public void setCopyRate(String rate) {
         copyRate = rate;
+    }
+
+    /** From its next start on. */
+    public void setLogKeep(String size) {
+        logKeep = size;
     }
 
     public void trace(String event) {
