@@ -3,21 +3,27 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ShardMap;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Seal;
+import clickledger.core.time.AdvanceClock;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -125,6 +131,38 @@ class LostSealTest {
         assertThat(CreditSenders.modelOf(story.inspector).billedTo(billedTo)).hasSize(12);
     }
 
+    /** The child has inherited the clicks that its parent has lost, so it takes their repeats for duplicates, which no shard counts. */
+    @Test
+    @KnownIssue(failsWith = "the seal after a lost hand-over")
+    void clicksThatAParentHasLostWithItsFenceAreBilledOnceWhenTheyAreSentAgain() throws IOException {
+        Story story = new Story(0, List.of(ShardId.click(0)), false);
+        story.loseOnAllNodes(() -> {
+            story.write();
+            GrowthOperator operator = new GrowthOperator(story.world);
+            operator.want(1);
+            operator.awaitEnd();
+        });
+        story.time.advanceTo(story.time.nowMs() + 10);
+        story.scheduler.runFor(2000);
+        ShardMap map = story.world.roster().shardMap(story.world.spec());
+        for (ShardId owner : map.clickShards()) {
+            List<Attempt> own = story.clicks.stream()
+                    .filter(click -> map.rangeOf(owner).containsClickId(click.clickId()))
+                    .toList();
+            story.inspector.ask(owner, new StoreAttempts(AttemptRows.pack(own), own.size()));
+        }
+        int first = story.world.spec().firstPeriod();
+        story.time.advanceTo(story.calendar.cutMs(first));
+        story.inspector.ask(ShardId.click(0), new AdvanceClock(story.time.nowMs()));
+        story.scheduler.runFor(30_000);
+
+        PeriodStatus status = story.inspector.ask(ShardId.CONTROL, new GetPeriod(first));
+        assertThat(status.seal())
+                .as("the seal after a lost hand-over, in %s", status)
+                .isNotNull();
+        assertThat(status.seal().clicks()).isEqualTo(story.clicks.size());
+    }
+
     private static void run(boolean fork) {
         List<ShardId> shards = Setup.small(16, false, 0).spec().initialMap().allShards();
         Runs.all(LongStream.range(0, SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
@@ -226,15 +264,7 @@ class LostSealTest {
             SimulatedDisk earlyMarks = witness.configDisk().copy();
             losing.run();
             scheduler.runFor(2000);
-            SimulatedDisk data = forgetful.dataDisk().copy();
-            for (ShardId shard : losers) {
-                for (String path : data.paths(shard + "/.*")) {
-                    data.delete(path);
-                }
-                for (String path : oldData.paths(shard + "/.*")) {
-                    data.replace(path, oldData.peek(path));
-                }
-            }
+            SimulatedDisk data = withLosersOf(oldData, forgetful);
             world.network().heal();
             world.network().isolate(witness);
             if (!fork) {
@@ -250,6 +280,41 @@ class LostSealTest {
             world.network().heal();
             scheduler.runFor(10_000);
             awaitReady(world.nodes());
+        }
+
+        /** A growth needs all nodes, so none can be left behind. */
+        void loseOnAllNodes(Runnable losing) throws IOException {
+            awaitReady(world.nodes());
+            write();
+            scheduler.runFor(2000);
+            List<SimulatedDisk> oldData =
+                    world.nodes().stream().map(node -> node.dataDisk().copy()).toList();
+            List<SimulatedDisk> oldConfig =
+                    world.nodes().stream().map(node -> node.configDisk().copy()).toList();
+            losing.run();
+            scheduler.runFor(2000);
+            world.nodes().forEach(Node::kill);
+            for (Node node : world.nodes()) {
+                SimulatedDisk data = withLosersOf(oldData.get(node.id() - 1), node);
+                assertThat(node.promises().putBackMachine(data, oldConfig.get(node.id() - 1), false))
+                        .isTrue();
+                node.expectDamage();
+            }
+            world.nodes().forEach(Node::start);
+            awaitReady(world.nodes());
+        }
+
+        private SimulatedDisk withLosersOf(SimulatedDisk oldData, Node node) throws IOException {
+            SimulatedDisk data = node.dataDisk().copy();
+            for (ShardId shard : losers) {
+                for (String path : data.paths(shard + "/.*")) {
+                    data.delete(path);
+                }
+                for (String path : oldData.paths(shard + "/.*")) {
+                    data.replace(path, oldData.peek(path));
+                }
+            }
+            return data;
         }
 
         void audit(int lastPeriod) {
