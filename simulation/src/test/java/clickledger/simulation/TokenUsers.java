@@ -195,7 +195,7 @@ final class TokenUsers {
 
     private static Answer answer(Holder holder, String name) {
         try {
-            return holder.cache.identify(secretOf(name)) == null ? Answer.REFUSED : Answer.HONOURED;
+            return holder.cache.identifyToIngest(secretOf(name)) == null ? Answer.REFUSED : Answer.HONOURED;
         } catch (Problem _) {
             return Answer.CANNOT_TELL;
         }

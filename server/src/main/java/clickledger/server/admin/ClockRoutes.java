@@ -37,9 +37,11 @@ public record ClockRoutes(NodeServices node) {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/clock", "The cluster time, and how far it is from the machines' clocks")
+                        .keepsClicksComing()
                         .allow(Role.BACKUP)
                         .json(ClockView.class, _ -> ask(new ClockStatus.Read())),
                 Route.post("/v1/clock/confirm", "Move the cluster time to the machines' clocks, which show this time")
+                        .keepsClicksComing()
                         .audited()
                         .takes(Confirmation.class)
                         .json(ClockView.class, this::confirm));

@@ -19,6 +19,11 @@ public interface Authenticator {
     @Nullable
     Caller identify(String token);
 
+    /** The same, but a node that is cut off believes what it knew for longer, since clicks that it refuses may be lost. */
+    default @Nullable Caller identifyToIngest(String token) {
+        return identify(token);
+    }
+
     /** The same, but a node that can't tell whether a token was revoked takes {@code admin} and those that it knew. */
     default @Nullable Caller identifyToDiagnose(String token) {
         return identify(token);

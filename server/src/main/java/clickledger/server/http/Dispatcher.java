@@ -185,7 +185,11 @@ final class Dispatcher {
             throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
         }
 
-        Caller caller = route.diagnoses() ? authenticator.identifyToDiagnose(token) : authenticator.identify(token);
+        Caller caller = switch (route.purpose()) {
+            case DIAGNOSIS -> authenticator.identifyToDiagnose(token);
+            case INGEST -> authenticator.identifyToIngest(token);
+            case OTHER -> authenticator.identify(token);
+        };
         if (caller == null) {
             Authenticator.Expiry expiry = authenticator.expiry(token);
             if (expiry != null) {

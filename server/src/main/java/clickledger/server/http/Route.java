@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles who may call it; empty if it needs no token
  * @param audited whether each call is logged with its caller
- * @param diagnoses whether it says why a cluster doesn't serve, or ends that; see {@link Authenticator#identifyToDiagnose}
  * @param costly whether it is a read, of any method, whose every call counts as a page of the largest size, so that a token runs few at once
  * @param rowBytes the room that a read reserves for each row of its page
  * @param mostRows how many rows a call can get, whatever its limit
@@ -36,7 +35,7 @@ public record Route(
         String summary,
         Set<Role> roles,
         boolean audited,
-        boolean diagnoses,
+        Purpose purpose,
         boolean costly,
         long rowBytes,
         ToLongFunction<Call> mostRows,
@@ -49,6 +48,15 @@ public record Route(
 
     /** A ledger entry as JSON, which is the widest usual row. */
     private static final long ROW_BYTES = 400;
+
+    /** Decides how sure the node must be that a token was not revoked. */
+    public enum Purpose {
+        /** It says why a cluster doesn't serve, or ends that. */
+        DIAGNOSIS,
+        /** Clicks stop without it. */
+        INGEST,
+        OTHER
+    }
 
     /** Answers a request. It is called on a network thread, and must not block. */
     public interface Handler {
@@ -104,7 +112,7 @@ public record Route(
         private final Set<Role> roles = EnumSet.of(Role.OPERATOR);
         private final List<Parameter> parameters = new ArrayList<>();
         private boolean audited;
-        private boolean diagnoses;
+        private Purpose purpose = Purpose.OTHER;
         private boolean costly;
         private long rowBytes = ROW_BYTES;
         private ToLongFunction<Call> mostRows = _ -> Long.MAX_VALUE;
@@ -135,7 +143,12 @@ public record Route(
         }
 
         public Builder diagnoses() {
-            diagnoses = true;
+            purpose = Purpose.DIAGNOSIS;
+            return this;
+        }
+
+        public Builder keepsClicksComing() {
+            purpose = Purpose.INGEST;
             return this;
         }
 
@@ -205,7 +218,7 @@ public record Route(
                     summary,
                     EnumSet.copyOf(roles),
                     audited,
-                    diagnoses,
+                    purpose,
                     costly,
                     rowBytes,
                     mostRows,

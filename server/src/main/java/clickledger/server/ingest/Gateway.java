@@ -92,6 +92,7 @@ public final class Gateway {
     public List<Route> routes() {
         return List.of(
                 Route.post("/v1/clicks", "Store clicks")
+                        .keepsClicksComing()
                         .allow(Role.INGEST)
                         .query(ON_REJECTED)
                         .takesBatchesOf(ClickItem.class, MAX_BODY_BYTES, clicks::admit)

@@ -14,8 +14,8 @@ final class CutOffTime {
     private static final Logger LOG = LoggerFactory.getLogger(CutOffTime.class);
     private static final long MINUTE_MS = 60_000;
 
-    /** Long enough to start dead nodes again. Senders repeat what is refused for a day. */
-    private static final long LIMIT_MINUTES = 60;
+    /** The longest that is told apart. */
+    private static final long MOST_MINUTES = 60;
 
     private static final String FILE = "seen-cut-off";
     private static final int FORMAT = 1;
@@ -41,8 +41,12 @@ final class CutOffTime {
         inTouchMs = worker.elapsedMs();
     }
 
-    boolean isTooLong() {
-        return minutes() == LIMIT_MINUTES;
+    boolean isAMinute() {
+        return minutes() > 0;
+    }
+
+    boolean isAnHour() {
+        return minutes() == MOST_MINUTES;
     }
 
     /** One call at a time. It doesn't wait for the disk. */
@@ -59,7 +63,7 @@ final class CutOffTime {
     }
 
     private long minutes() {
-        return Math.min(LIMIT_MINUTES, (worker.elapsedMs() - inTouchMs) / MINUTE_MS);
+        return Math.min(MOST_MINUTES, (worker.elapsedMs() - inTouchMs) / MINUTE_MS);
     }
 
     private void write(long minutes) {

@@ -142,6 +142,11 @@ public final class SignedTokens implements Authenticator, AutoCloseable {
     }
 
     @Override
+    public @Nullable Caller identifyToIngest(String token) {
+        return isSigned(token) ? callerOf(token) : ordinary.identifyToIngest(token);
+    }
+
+    @Override
     public @Nullable Caller identifyToDiagnose(String token) {
         return isSigned(token) ? callerOf(token) : ordinary.identifyToDiagnose(token);
     }

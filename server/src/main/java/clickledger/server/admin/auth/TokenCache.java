@@ -219,10 +219,20 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     @Override
     public @Nullable Caller identify(String token) {
+        return lookUpUnless(cutOff.isAMinute(), token);
+    }
+
+    /** A control shard whose nodes are dead looks the same as a cut. An hour is enough to start them again. */
+    @Override
+    public @Nullable Caller identifyToIngest(String token) {
+        return lookUpUnless(cutOff.isAnHour(), token);
+    }
+
+    private @Nullable Caller lookUpUnless(boolean isCutOff, String token) {
         Caller caller = lookUp(token);
-        if (caller != null && cutOff.isTooLong()) {
+        if (caller != null && isCutOff) {
             throw Problem.unavailable(
-                    "this node has been cut off from the control shard for an hour, and can't tell whether the token was revoked");
+                    "this node is cut off from the control shard, and can't tell whether the token was revoked");
         }
         return caller;
     }

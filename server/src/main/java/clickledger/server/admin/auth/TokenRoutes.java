@@ -106,6 +106,7 @@ public final class TokenRoutes {
                         .audited()
                         .json(AcceptedTokens.class, this::acceptRestored),
                 Route.get("/v1/whoami", "The name and role of the caller's token")
+                        .keepsClicksComing()
                         .allow(Role.values())
                         .json(Identity.class, call -> CompletableFuture.completedFuture(identity(call.caller()))));
     }

@@ -41,6 +41,7 @@ public record RoutesRoute(NodeServices node) {
     /** Advertisers are outsiders, who have no business with the nodes' addresses. */
     public Route route() {
         return Route.get("/v1/routes", "Which nodes to use, and which leads each id")
+                .keepsClicksComing()
                 .allow(Role.INGEST, Role.FRAUD, Role.FINANCE, Role.SPEND, Role.CREDITS, Role.BACKUP)
                 .json(Routes.class, _ -> CompletableFuture.completedFuture(routes()));
     }

@@ -94,8 +94,8 @@ class TokenCacheTest {
         public void close() {}
     }
 
-    /** Learns of a token, loses the control shard's leader, and polls for an hour while it hears these of its three nodes. */
-    private void passAnHourHearing(int... nodes) throws IOException {
+    /** Learns of a token, loses the control shard's leader, and polls while it hears these of its three nodes. */
+    private void passMinutesHearing(int minutes, int... nodes) throws IOException {
         cache.close();
         Clocked worker = new Clocked();
         ReplicaReport control = new ReplicaReport(ShardId.CONTROL, false, false, 1, 1, List.of(1, 2, 3));
@@ -108,17 +108,38 @@ class TokenCacheTest {
         shards.on(ReadChanges.class, (_, _) -> {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no answer");
         });
-        for (int minute = 0; minute < 60; minute++) {
-            assertThat(cache.identify(SECRET)).isNotNull();
-            worker.nowMs += 60_000;
+        for (int second = 0; second < 60 * minutes; second += 10) {
+            assertThat(cache.identifyToIngest(SECRET)).isNotNull();
+            if (second < 60) {
+                assertThat(cache.identify(SECRET)).isNotNull();
+            }
+            worker.nowMs += 10_000;
             cache.poll();
         }
     }
 
     @Test
-    void aNodeThatIsCutOffForAnHourHonoursTokensOnlyToSayWhy() throws IOException {
-        passAnHourHearing(1);
+    void aNodeThatIsCutOffForAMinuteHonoursTokensOnlyForClicksAndToSayWhy() throws IOException {
+        passMinutesHearing(1, 1);
 
+        assertCannotTell(SECRET);
+        assertCannotTell(FakeCluster.ADMIN);
+        assertThat(cache.identifyToIngest(SECRET)).isNotNull();
+        assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN)).isNotNull();
+
+        restartInAMinority();
+        assertCannotTell(FakeCluster.ADMIN);
+
+        leaderHas(token(null));
+        cache.refresh().join();
+        assertThat(cache.identify(SECRET)).isNotNull();
+    }
+
+    @Test
+    void aNodeThatIsCutOffForAnHourHonoursTokensOnlyToSayWhy() throws IOException {
+        passMinutesHearing(60, 1);
+
+        assertThatThrownBy(() -> cache.identifyToIngest(SECRET)).hasMessageContaining("cut off");
         assertCannotTell(SECRET);
         assertCannotTell(FakeCluster.ADMIN);
         assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN)).isNotNull();
@@ -130,11 +151,11 @@ class TokenCacheTest {
 
     @Test
     void aRestartGivesANodeThatIsCutOffNoNewHour() throws IOException {
-        passAnHourHearing(1);
+        passMinutesHearing(60, 1);
 
         restartInAMinority();
 
-        assertThat(catchThrowable(() -> cache.identify(FakeCluster.ADMIN)))
+        assertThat(catchThrowable(() -> cache.identifyToIngest(FakeCluster.ADMIN)))
                 .as("the admin token after a restart")
                 .isInstanceOf(Problem.class);
     }
@@ -294,7 +315,7 @@ class TokenCacheTest {
 
     @Test
     void aControlShardWithoutALeaderStopsNoTokenWhileItsNodesAreHeard() throws IOException {
-        passAnHourHearing(1, 2);
+        passMinutesHearing(60, 1, 2);
 
         assertThat(cache.identify(SECRET)).isNotNull();
     }
