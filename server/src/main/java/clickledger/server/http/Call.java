@@ -4,6 +4,7 @@ import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,15 +24,17 @@ public final class Call {
     private final RequestHead head;
     private final Bytes body;
     private final NetworkLoop loop;
+    private final long writeMs;
     private final Runnable tokenCheck;
 
     /** @param tokenCheck throws a {@link Problem} once the caller's token no longer holds */
-    Call(Exchange exchange, Bytes body, NetworkLoop loop, Runnable tokenCheck) {
+    Call(Exchange exchange, Bytes body, NetworkLoop loop, long writeMs, Runnable tokenCheck) {
         head = Objects.requireNonNull(exchange.head);
         exchange.head = null;
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;
+        this.writeMs = writeMs;
         this.tokenCheck = tokenCheck;
     }
 
@@ -79,6 +82,11 @@ public final class Call {
     long patienceMs() {
         Matcher wait = PREFERRED_WAIT.matcher(Objects.requireNonNullElse(header("prefer"), ""));
         return wait.find() ? Math.min(1000 * Long.parseLong(wait.group(1)), MAX_PATIENCE_MS) : 0;
+    }
+
+    /** What is left of {@link HttpLimits#writeMs}. It may be negative. */
+    public long leftMs() {
+        return writeMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.lastByteNs);
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */

@@ -181,6 +181,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             requestStartMs = NEVER;
             if (exchange.stage == Stage.RECEIVING) {
                 exchange.stage = Stage.RECEIVED;
+                exchange.lastByteNs = System.nanoTime();
             }
         }
     }

@@ -40,6 +40,7 @@ final class Dispatcher {
     private final Authenticator authenticator;
     private final HttpServer.Observer observer;
     private final Executor largeBodies;
+    private final long writeMs;
     private final MemoryBudget bodies;
     private final MemoryBudget reads;
     private final AnswerBudget answers;
@@ -53,6 +54,7 @@ final class Dispatcher {
         authenticator = service.authenticator();
         observer = service.observer();
         this.largeBodies = largeBodies;
+        writeMs = limits.writeMs();
         bodies = new MemoryBudget(limits.bodyBytes(), 4);
         reads = new MemoryBudget(limits.answerBytes() / 2, 1);
         answers = new AnswerBudget(limits.answerBytes());
@@ -217,7 +219,8 @@ final class Dispatcher {
         Route route = Objects.requireNonNull(exchange.route);
         String token = Objects.requireNonNull(exchange.head).token();
         RequestCheck.checkBody(body, route);
-        Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, token));
+        Call call = new Call(
+                exchange, body, loop, writeMs, route.isOpen() ? () -> {} : () -> identify(exchange, route, token));
         if (!route.method().equals(HttpMethod.GET) && !route.costly()) {
             call.requireToken();
             return route.handler().handle(call);

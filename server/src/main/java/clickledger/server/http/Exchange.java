@@ -33,6 +33,7 @@ final class Exchange {
     boolean checksTokenFirst;
 
     long receivedBytes;
+    long lastByteNs;
     String auditNote = "";
     /** Who called, if it has no {@link #caller}. */
     String stranger = "a client with no token";

@@ -164,6 +164,7 @@ public final class BackfillGateway {
         CompletableFuture<Outcome> send() {
             return new PartSender<ClickPart>(TIMEOUT_MS, this::send)
                     .send(batch)
+                    .all()
                     .thenApplyAsync(
                             results -> new Outcome(WriteAnswer.of(batch.items(), results, false), accepted), thread);
         }

@@ -43,8 +43,10 @@ public final class CreditGateway {
     /** What a request counts for at least, which bounds their number. */
     private static final int LEAST_BYTES = 4 << 10;
 
-    private static final long ANSWER_WITHIN_MS = 4500;
     private static final long SHORTEST_TRY_MS = 500;
+
+    /** A part's time ends so long before the call's, so that it can still say that nothing was stored. */
+    private static final long TO_REPORT_MS = 200;
 
     private final NodeServices node;
     private final AtomicLong bytesUnderWay = new AtomicLong();
@@ -117,7 +119,7 @@ public final class CreditGateway {
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
         Bytes body = Bytes.of(call.body().copy());
-        Sending sending = new Sending(call.caller().name(), preview, body.length());
+        Sending sending = new Sending(call, preview, body.length());
         long bytes = Math.max(LEAST_BYTES, body.length());
         bytesUnderWay.addAndGet(bytes);
         return CompletableFuture.runAsync(
@@ -128,28 +130,26 @@ public final class CreditGateway {
 
     /** One request. */
     private final class Sending {
-        private final String author;
+        private final Call call;
         private final boolean preview;
         private final ParsedBatch<CreditPart> batch;
         private final List<ItemResult> results = new ArrayList<>();
-        private final long startNs = System.nanoTime();
 
-        Sending(String author, boolean preview, int bodyBytes) {
-            this.author = author;
+        Sending(Call call, boolean preview, int bodyBytes) {
+            this.call = call;
             this.preview = preview;
             batch = new ParsedBatch<>(new CreditReader(node.spec().currency()), node.shardMap(), bodyBytes);
         }
 
         CompletableFuture<Sending> send() {
-            long leftMs = ANSWER_WITHIN_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+            long leftMs = call.leftMs() - TO_REPORT_MS;
             return new PartSender<CreditPart>(leftMs, (routed, timeoutMs) -> send(routed.part(), timeoutMs))
                     .send(batch)
-                    .thenApplyAsync(
-                            all -> {
-                                results.addAll(all);
-                                return this;
-                            },
-                            thread);
+                    .inTimeFor(call, thread)
+                    .thenApply(all -> {
+                        results.addAll(all);
+                        return this;
+                    });
         }
 
         private void send(CreditPart part, long leftMs) {
@@ -159,7 +159,10 @@ public final class CreditGateway {
             }
             part.await(completedFuture(part.credits())
                     .thenCompose(credits -> node.shards()
-                            .callLeader(ShardId.CONTROL, CreditRequests.Store.of(author, credits, preview), leftMs))
+                            .callLeader(
+                                    ShardId.CONTROL,
+                                    CreditRequests.Store.of(call.caller().name(), credits, preview),
+                                    leftMs))
                     .thenApplyAsync(
                             outcomes -> outcomes.notAccepted().stream()
                                     .map(part::resultOf)

@@ -84,7 +84,9 @@ final class Intake<P extends Part> {
                 first -> current.coalescer().add(first, call.loop()::atEndOfRound),
                 (further, leftMs) -> current.queues().get(further.shard()).sendAlone(further.part(), leftMs));
         int items = batch.items();
-        return sender.send(batch).thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
+        return sender.send(batch)
+                .inTimeFor(call, call.loop())
+                .thenApply(all -> WriteAnswer.of(items, all, countsPending));
     }
 
     int unansweredItems() {

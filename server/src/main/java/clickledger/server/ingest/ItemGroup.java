@@ -60,7 +60,7 @@ abstract class ItemGroup {
 
     /** Takes a result for each item that was not simply accepted. */
     final void answered(List<ItemResult> results) {
-        Objects.requireNonNull(outcome).report(results);
+        Objects.requireNonNull(outcome).report(this, results);
         if (sequel != null) {
             boolean isOpen = results.stream().anyMatch(result -> result.status() == WriteAnswer.Status.RETRY);
             sequel.accept(isOpen ? new Refusal(Refusal.Code.UNKNOWN, "an item has no final answer") : null);
@@ -68,13 +68,16 @@ abstract class ItemGroup {
     }
 
     final void refused(Refusal refusal) {
-        Objects.requireNonNull(outcome)
-                .report(IntStream.range(0, items())
-                        .map(this::indexOf)
-                        .mapToObj(index -> ItemResult.retry(index, refusal))
-                        .toList());
+        Objects.requireNonNull(outcome).report(this, retries(refusal));
         if (sequel != null) {
             sequel.accept(refusal);
         }
+    }
+
+    final List<ItemResult> retries(Refusal refusal) {
+        return IntStream.range(0, items())
+                .map(this::indexOf)
+                .mapToObj(index -> ItemResult.retry(index, refusal))
+                .toList();
     }
 }

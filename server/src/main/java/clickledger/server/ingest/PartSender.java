@@ -2,10 +2,8 @@ package clickledger.server.ingest;
 
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.ParsedBatch.Routed;
-import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -27,9 +25,8 @@ record PartSender<P extends ItemGroup>(
         this(timeoutMs, first -> first.forEach(routed -> send.accept(routed, timeoutMs)), send);
     }
 
-    /** Gives the results of the items that were not accepted, and never fails. */
-    CompletableFuture<List<ItemResult>> send(ParsedBatch<P> batch) {
-        Results results = new Results(batch.parts().size(), batch.invalid());
+    Results send(ParsedBatch<P> batch) {
+        Results results = new Results(batch.parts(), batch.invalid());
         List<Routed<P>> first = new ArrayList<>(batch.parts().size());
         for (Routed<P> routed : batch.parts()) {
             routed.part().reportTo(results);
@@ -41,7 +38,7 @@ record PartSender<P extends ItemGroup>(
             }
         }
         sendFirst.accept(first);
-        return results.all();
+        return results;
     }
 
     private void follow(Routed<P> routed, @Nullable Refusal ofEarlier, long startNs) {

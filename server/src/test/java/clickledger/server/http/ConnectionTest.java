@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 class ConnectionTest {
     private static final String TOKEN = "Authorization: Bearer " + FakeCluster.ADMIN + "\r\n";
     private static final String POST = "POST /v1/clicks HTTP/1.1\r\nHost: x\r\n" + TOKEN;
-    private static final HttpLimits PATIENT = new HttpLimits(4 << 20, 4 << 20, 100, 600_000, 600_000);
-    private static final HttpLimits IMPATIENT = new HttpLimits(4 << 20, 4 << 20, 100, 300, 600_000);
+    private static final HttpLimits PATIENT = new HttpLimits(4 << 20, 4 << 20, 100, 600_000, 600_000, 600_000);
+    private static final HttpLimits IMPATIENT = new HttpLimits(4 << 20, 4 << 20, 100, 300, 600_000, 600_000);
 
     private final AtomicInteger piecesMade = new AtomicInteger();
     private final AtomicInteger streamsClosed = new AtomicInteger();
@@ -263,7 +263,7 @@ class ConnectionTest {
     /** It reads for longer than the limit, and too little for the kernel to ask the server for more. */
     @Test
     void aClientThatKeepsTakingItsAnswerIsNotCutOff() throws IOException, InterruptedException {
-        start(new HttpLimits(4 << 20, 4 << 20, 100, 5_000, 600_000));
+        start(new HttpLimits(4 << 20, 4 << 20, 100, 5_000, 600_000, 600_000));
         try (Socket socket = new Socket()) {
             socket.setReceiveBufferSize(64 << 10);
             socket.connect(cluster.api().address());

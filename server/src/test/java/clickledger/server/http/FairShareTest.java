@@ -39,7 +39,7 @@ class FairShareTest {
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
-            new HttpLimits(4 << 20, LIMITS.answerBytes(), CONNECTIONS, LIMITS.slowMs(), LIMITS.idleMs()),
+            new HttpLimits(4 << 20, LIMITS.answerBytes(), CONNECTIONS, LIMITS.slowMs(), LIMITS.idleMs(), 600_000),
             new HttpServer.Service(
                     List.of(
                             Route.get("/page", "A list").paged().to(String.class, call -> {

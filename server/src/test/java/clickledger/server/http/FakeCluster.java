@@ -80,8 +80,9 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     private final Path configDir;
     private final HttpApi api;
 
+    /** A write waits for as long as the test holds its shard's answer. */
     public FakeCluster() {
-        this(HttpLimits.forHeap(1L << 30), List.of());
+        this(limitsWithWriteMs(600_000), List.of());
     }
 
     public FakeCluster(HttpLimits limits, List<Route> moreRoutes) {
@@ -120,6 +121,12 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             throw new UncheckedIOException(e);
         }
         await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).until(api::knowsTokens);
+    }
+
+    public static HttpLimits limitsWithWriteMs(long writeMs) {
+        HttpLimits usual = HttpLimits.forHeap(1L << 30);
+        return new HttpLimits(
+                usual.bodyBytes(), usual.answerBytes(), usual.connections(), usual.slowMs(), usual.idleMs(), writeMs);
     }
 
     /** For a new run of a node whose boot folder is {@code boot} in that one. */

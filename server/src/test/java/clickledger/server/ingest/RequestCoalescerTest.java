@@ -35,7 +35,7 @@ class RequestCoalescerTest {
             ParsedBatch<ClickPart> batch =
                     new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(1, 1), 0);
             BatchParser.parse(Bytes.of(click(id).getBytes(UTF_8)), BodyFormat.JSON, batch);
-            batch.parts().getFirst().part().reportTo(new Results(1, List.of()));
+            batch.parts().getFirst().part().reportTo(new Results(List.of(), List.of()));
             coalescer.add(batch.parts(), this);
         }
 

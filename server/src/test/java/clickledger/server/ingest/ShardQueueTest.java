@@ -66,7 +66,7 @@ class ShardQueueTest {
     private static VerdictPart voidBy(String author) {
         VerdictPart part = new VerdictPart();
         part.add(0, new Verdict("v", "c", Verdict.Action.VOID, null, null, author), false);
-        part.reportTo(new Results(1, List.of()));
+        part.reportTo(new Results(List.of(), List.of()));
         return part;
     }
 
@@ -75,7 +75,7 @@ class ShardQueueTest {
                 new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(1, 1), 0);
         BatchParser.parse(Bytes.of(click("c").getBytes(UTF_8)), BodyFormat.JSON, batch);
         ClickPart part = batch.parts().getFirst().part();
-        part.reportTo(new Results(1, List.of()));
+        part.reportTo(new Results(List.of(), List.of()));
         assertThat(queue.admit(part)).isTrue();
         queue.send(List.of(part));
     }
