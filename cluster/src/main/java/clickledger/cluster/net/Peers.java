@@ -54,6 +54,7 @@ public final class Peers {
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
     private final Map<Integer, Long> changedMs = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> everLed = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile @Nullable ReplicaHost host;
@@ -223,6 +224,10 @@ public final class Peers {
         return leaderTerms.getOrDefault(shard, -1L);
     }
 
+    boolean hasKnownLeader(ShardId shard) {
+        return everLed.contains(shard);
+    }
+
     /** How many shards of any kind that node leads. */
     public int leadsOf(int node) {
         return Collections.frequency(leaders.values(), node);
@@ -380,6 +385,7 @@ public final class Peers {
             if (found.equals(leaders)) {
                 return;
             }
+            everLed.addAll(found.keySet());
             leaders = found;
         }
         leaderListeners.forEach(Runnable::run);

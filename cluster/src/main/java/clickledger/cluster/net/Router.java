@@ -128,6 +128,11 @@ public final class Router implements Shards {
     }
 
     @Override
+    public boolean hasKnownLeader(ShardId shard) {
+        return peers.hasKnownLeader(shard);
+    }
+
+    @Override
     public boolean isUp(int node) {
         return peers.isUp(node);
     }

@@ -72,4 +72,9 @@ public interface Shards {
                 .flatMap(last -> avoided.getOrDefault(last, List.of()).stream())
                 .toList();
     }
+
+    /** Whether this node has known a leader of the shard since it started. */
+    default boolean hasKnownLeader(ShardId shard) {
+        return true;
+    }
 }

@@ -158,11 +158,11 @@ public final class CreditGateway {
                 return;
             }
             part.await(completedFuture(part.credits())
-                    .thenCompose(credits -> node.shards()
-                            .callLeader(
-                                    ShardId.CONTROL,
-                                    CreditRequests.Store.of(call.caller().name(), credits, preview),
-                                    leftMs))
+                    .thenCompose(credits -> ShardQueue.callLeader(
+                            node.shards(),
+                            ShardId.CONTROL,
+                            CreditRequests.Store.of(call.caller().name(), credits, preview),
+                            leftMs))
                     .thenApplyAsync(
                             outcomes -> outcomes.notAccepted().stream()
                                     .map(part::resultOf)

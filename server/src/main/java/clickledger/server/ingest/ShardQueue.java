@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ShardQueue<P extends Part> {
     /** Leaves a second of the five within which every write is answered. */
     static final long TIMEOUT_MS = 4_000;
+
+    /** A node that has just started loads classes for its first requests, which takes over that second on busy cores. */
+    private static final long FIRST_TIMEOUT_MS = 2_000;
+
     /** A shard that has stored nothing for this long is failing, not just busy. */
     private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -43,6 +47,12 @@ final class ShardQueue<P extends Part> {
         limit = new ItemLimit(usualItems);
         atCapacity = new Refusal(Refusal.Code.OVERLOADED, shard + " is at its capacity");
         notAnswering = new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering");
+    }
+
+    /** Waits less for a shard that this node has yet to hear from. */
+    static <R> CompletableFuture<R> callLeader(Shards shards, ShardId shard, Request<R> write, long timeoutMs) {
+        return shards.callLeader(
+                shard, write, shards.hasKnownLeader(shard) ? timeoutMs : Math.min(timeoutMs, FIRST_TIMEOUT_MS));
     }
 
     int unansweredItems() {
@@ -113,7 +123,7 @@ final class ShardQueue<P extends Part> {
         long startNs = System.nanoTime();
         Futures.whenDone(
                 CompletableFuture.completedFuture(parts)
-                        .thenCompose(all -> shards.callLeader(shard, join.apply(all), timeoutMs)),
+                        .thenCompose(all -> callLeader(shards, shard, join.apply(all), timeoutMs)),
                 (stored, failure) -> shareOut(parts, stored, failure, startNs));
     }
 

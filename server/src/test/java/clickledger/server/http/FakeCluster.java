@@ -70,6 +70,8 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public final List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
     public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
+    public final Map<Class<?>, Long> lastTimeoutsMs = new ConcurrentHashMap<>();
+    public volatile boolean hasKnownLeaders = true;
     public volatile boolean upgraded = true;
     public volatile int formatVersion = Integer.MAX_VALUE;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
@@ -207,6 +209,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             return callLeader(shard, query.request(), timeoutMs);
         }
         requests.add(request);
+        lastTimeoutsMs.put(request.getClass(), timeoutMs);
         try {
             Object answer = answers.getOrDefault(request.getClass(), (_, _) -> {
                         throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no leader in reach");
@@ -236,6 +239,11 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     @Override
     public List<Integer> servingNodes(ShardId shard) {
         return List.of(self());
+    }
+
+    @Override
+    public boolean hasKnownLeader(ShardId shard) {
+        return hasKnownLeaders;
     }
 
     @Override

@@ -50,6 +50,17 @@ class ShardQueueTest {
         assertThat(queue.isStalled()).as("the shard still counts as failing").isTrue();
     }
 
+    @Test
+    void aNodeThatHasJustStartedKeepsMoreTimeForItsAnswer() {
+        cluster.hasKnownLeaders = false;
+        sendOne();
+        assertThat(cluster.lastTimeoutsMs.get(StoreAttempts.class)).isEqualTo(2_000);
+
+        cluster.hasKnownLeaders = true;
+        sendOne();
+        assertThat(cluster.lastTimeoutsMs.get(StoreAttempts.class)).isEqualTo(4_000);
+    }
+
     /** A shard refuses a whole message while it searches for one of its voids. */
     @Test
     void theVerdictsOfTwoTokensNeverShareAMessage() {
