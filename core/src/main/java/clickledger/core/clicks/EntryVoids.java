@@ -121,7 +121,7 @@ final class EntryVoids {
         if (timeMs == null || takesLatest) {
             return List.of(new Candidate(Charge.of(latest), 0));
         }
-        List<Candidate> all = with(allowed, new ClickSpan(Charge.of(latest), latest.stampMs()), timeMs);
+        List<Candidate> all = Candidate.with(allowed, new ClickSpan(Charge.of(latest), latest.stampMs()), timeMs);
         if (all.size() > 1 || all.getFirst().distanceMs() > HORIZON_MS) {
             NewAttempts ofId = newAttempts.computeIfAbsent(verdict.clickId(), id -> new NewAttempts(id, latest));
             undecided.add(new Undecided(candidates.size(), timeMs, ofId));
@@ -138,22 +138,7 @@ final class EntryVoids {
                 ofId.span = ofId.span.with(attempt.eventTimeMs(), stampMs);
             }
         }
-        undecided.forEach(each ->
-                candidates.set(each.place, with(candidates.get(each.place), each.latest.span, each.eventTimeMs)));
-    }
-
-    /** Adds the span's click, or shortens its distance. */
-    private static List<Candidate> with(List<Candidate> known, ClickSpan span, long eventTimeMs) {
-        List<Candidate> all = new ArrayList<>();
-        long distanceMs = span.distanceMs(eventTimeMs);
-        for (Candidate candidate : known) {
-            if (candidate.click().equals(span.click())) {
-                distanceMs = Math.min(distanceMs, candidate.distanceMs());
-            } else {
-                all.add(candidate);
-            }
-        }
-        all.add(new Candidate(span.click(), distanceMs));
-        return all;
+        undecided.forEach(each -> candidates.set(
+                each.place, Candidate.with(candidates.get(each.place), each.latest.span, each.eventTimeMs)));
     }
 }

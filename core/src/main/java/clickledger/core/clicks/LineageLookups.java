@@ -22,7 +22,7 @@ final class LineageLookups {
         this.ids = ids;
         this.machine = machine;
         searches = new SharedSearches<>(
-                steps, loop, machine::stampMs, targets -> new LineageSearch(targets, machine.stampMs()));
+                steps, loop, machine::stampMs, targets -> new LineageSearch(targets, machine.stampMs()), null);
     }
 
     /** Goes on from what the replica has read before. */

@@ -60,6 +60,12 @@ final class SharedSearches<T, A> {
      */
     record Question<T>(Object key, String clickId, T target, long stampMs) {}
 
+    /** Makes a question whose answer can be gone on from, so that it may take any time. */
+    interface Sequel<T, A> {
+        /** @param earlier the answer to the sequel before, if there was one */
+        Question<T> of(Question<T> question, @Nullable Answer<A> earlier);
+    }
+
     /** It covers all that was stored up to the stamp. */
     record Answer<A>(long stampMs, A found) {}
 
@@ -77,6 +83,7 @@ final class SharedSearches<T, A> {
         final Line line;
         final long beganMs = loop.elapsedMs();
         long askedMs;
+        boolean isSequel;
         boolean wasSlow;
         boolean isDropped;
 
@@ -93,6 +100,10 @@ final class SharedSearches<T, A> {
 
         boolean isFresh() {
             return stampMs.getAsLong() - question.stampMs() <= FRESH_MS;
+        }
+
+        boolean isOfUse() {
+            return isFresh() || (isSequel && answer == null);
         }
 
         boolean isAbandoned() {
@@ -171,6 +182,7 @@ final class SharedSearches<T, A> {
     }
 
     private final Function<List<T>, SteppedSearch<T, A>> newSearch;
+    private final @Nullable Sequel<T, A> sequel;
     private final Loop loop;
     private final LongSupplier stampMs;
     private final HistorySearches steps;
@@ -187,8 +199,14 @@ final class SharedSearches<T, A> {
     private long heldBytes;
     private boolean isLooking;
 
+    /** @param sequel replaces a question that has grown too old. With none, it is asked anew */
     SharedSearches(
-            HistorySearches steps, Loop loop, LongSupplier stampMs, Function<List<T>, SteppedSearch<T, A>> newSearch) {
+            HistorySearches steps,
+            Loop loop,
+            LongSupplier stampMs,
+            Function<List<T>, SteppedSearch<T, A>> newSearch,
+            @Nullable Sequel<T, A> sequel) {
+        this.sequel = sequel;
         this.steps = steps;
         this.loop = loop;
         this.stampMs = stampMs;
@@ -204,9 +222,12 @@ final class SharedSearches<T, A> {
         boolean isFull = bytesByAuthor.getOrDefault(author, 0L) >= MAX_BYTES - heldBytes;
         List<Sought> asked = new ArrayList<>();
         for (Question<T> question : questions) {
-            Sought one = earlier(question.key());
-            if (one == null && !isFull) {
-                one = add(author, question, questions.size() > MAX_SMALL_QUESTIONS);
+            Sought one = sought.getOrDefault(question.key(), kept.get(question.key()));
+            boolean isLarge = questions.size() > MAX_SMALL_QUESTIONS;
+            if (one == null || !one.isOfUse()) {
+                // One that is replaced frees what its successor takes.
+                boolean hasRoom = !isFull || sought.containsKey(question.key());
+                one = hasRoom ? replace(one, author, question, isLarge) : null;
             }
             if (one != null) {
                 one.askedMs = loop.elapsedMs();
@@ -220,7 +241,8 @@ final class SharedSearches<T, A> {
             return CompletableFuture.completedFuture(take(asked));
         }
         Waiter waiter = new Waiter(asker, asked);
-        if (isFull || waiter.hasWaitedEnough()) {
+        // What an old sequel finds is only for the next one.
+        if (isFull || waiter.hasWaitedEnough() || !asked.stream().allMatch(Sought::isFresh)) {
             return CompletableFuture.failedFuture(stillSearching());
         }
         waiters.add(waiter);
@@ -235,13 +257,16 @@ final class SharedSearches<T, A> {
         endWaits(_ -> true).forEach(waiter -> waiter.answers.completeExceptionally(why));
     }
 
-    private @Nullable Sought earlier(Object key) {
-        Sought one = sought.getOrDefault(key, kept.get(key));
-        if (one == null || one.isFresh()) {
-            return one;
+    private Sought replace(@Nullable Sought old, String author, Question<T> question, boolean isLarge) {
+        if (old != null) {
+            drop(old);
         }
-        drop(one);
-        return null;
+        if (old == null || sequel == null) {
+            return add(author, question, isLarge);
+        }
+        Sought one = add(author, sequel.of(question, old.isSequel ? old.answer : null), isLarge);
+        one.isSequel = true;
+        return one;
     }
 
     private Sought add(String author, Question<T> question, boolean isLarge) {

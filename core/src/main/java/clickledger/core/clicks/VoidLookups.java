@@ -20,6 +20,7 @@ import clickledger.core.clicks.verdicts.ClickSpan;
 import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.NearClicks;
+import clickledger.core.clicks.verdicts.NearClicks.Earlier;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
@@ -81,7 +82,8 @@ final class VoidLookups {
                 steps,
                 loop,
                 stampMs,
-                targets -> new NearClicks(targets, stampMs.getAsLong() + FRESH_MS, ids.nextPosition()));
+                targets -> new NearClicks(targets, stampMs.getAsLong() + FRESH_MS, ids.nextPosition()),
+                VoidLookups::sequel);
     }
 
     /**
@@ -142,6 +144,14 @@ final class VoidLookups {
 
     void stop(Refusal why) {
         searches.stop(why);
+    }
+
+    /** If no attempt can come any more, the answer covers all that will ever be stored. */
+    private static Question<Target> sequel(Question<Target> asked, @Nullable Answer<List<Candidate>> earlier) {
+        Target target = asked.target()
+                .after(earlier == null ? Earlier.NOTHING : new Earlier(earlier.stampMs(), earlier.found()));
+        long stampMs = target.mayGainAttempts(asked.stampMs()) ? asked.stampMs() : Long.MAX_VALUE;
+        return new Question<>(asked.key(), asked.clickId(), target, stampMs);
     }
 
     private static boolean isRecentVoid(Verdict verdict, long nowMs) {

@@ -20,7 +20,6 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
-import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -193,7 +192,6 @@ class SlowVoidsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a repeat that was answered")
     void aVoidIsAnsweredThoughEachSearchOutlastsAnHour() {
         shard.loop().delaySearches(10_000);
         StoreVerdicts request = voids(1, _ -> voidOf("ann", "v", "old-1", START_MS, 1));
@@ -206,6 +204,26 @@ class SlowVoidsTest {
         }
 
         assertThat(repeats).as("a repeat that was answered").anyMatch(answer -> answer.state() == Future.State.SUCCESS);
+        assertThat(shard.netClicks()).isEqualTo(SEGMENTS * SEGMENT_ROWS - 1);
+    }
+
+    @Test
+    void aSearchThatOutlastsAnHourIsFollowedByOneOfOnlyWhatHasComeSince() {
+        repeatId(NOW_MS);
+        StoreVerdicts request = voids(1, _ -> voidOf("ann", "v", "nil", NOW_MS + ClickRules.HORIZON_MS + 1, 1));
+        shard.loop().delaySearches(10_000);
+        for (int hours : new int[] {2, 4}) {
+            assertStillSearching(shard.send(request));
+            shard.advanceTo(NOW_MS + hours * DAY_MS / 24);
+        }
+        // Only this one is near enough.
+        shard.store(attempt("nil", 1, NOW_MS + 1));
+        shard.advanceTo(NOW_MS + DAY_MS / 4);
+        shard.loop().run(50_000);
+        long readBefore = history.attemptsRead;
+
+        assertThat(repeat(request)).containsExactly(ACCEPTED);
+        assertThat(history.attemptsRead - readBefore).isLessThan(SEGMENT_ROWS);
     }
 
     @Test

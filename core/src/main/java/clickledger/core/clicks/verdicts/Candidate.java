@@ -47,6 +47,21 @@ public record Candidate(Charge click, long distanceMs) {
         return allowed;
     }
 
+    /** Adds the span's click, or shortens its distance. */
+    public static List<Candidate> with(List<Candidate> known, ClickSpan span, long eventTimeMs) {
+        List<Candidate> all = new ArrayList<>();
+        long distanceMs = span.distanceMs(eventTimeMs);
+        for (Candidate candidate : known) {
+            if (candidate.click().equals(span.click())) {
+                distanceMs = Math.min(distanceMs, candidate.distanceMs());
+            } else {
+                all.add(candidate);
+            }
+        }
+        all.add(new Candidate(span.click(), distanceMs));
+        return all;
+    }
+
     public static boolean mayName(long voidMs, @Nullable Long advertiserId, Charge click) {
         return isAmong(oldestMs(voidMs), advertiserId, click);
     }

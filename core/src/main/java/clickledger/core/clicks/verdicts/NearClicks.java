@@ -27,19 +27,49 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
      *
      * @param oldestMs no click with an earlier event time ends the search, though it is reported
      * @param lastStampMs the id is known to have no valid attempt after it
+     * @param earlier if given, the search goes on from there and takes no short cut. So what it finds never grows too old to go on from
      */
     public record Target(
-            String clickId, long eventTimeMs, @Nullable Long advertiserId, long oldestMs, long lastStampMs) {
+            String clickId,
+            long eventTimeMs,
+            @Nullable Long advertiserId,
+            long oldestMs,
+            long lastStampMs,
+            @Nullable Earlier earlier) {
+        public Target(String clickId, long eventTimeMs, @Nullable Long advertiserId, long oldestMs, long lastStampMs) {
+            this(clickId, eventTimeMs, advertiserId, oldestMs, lastStampMs, null);
+        }
+
+        public Target after(Earlier found) {
+            return new Target(clickId, eventTimeMs, advertiserId, oldestMs, lastStampMs, found);
+        }
+
+        /** Whether an attempt that is stamped at this time or later may be within the horizon. */
+        public boolean mayGainAttempts(long stampMs) {
+            return stampMs <= eventTimeMs + HORIZON_MS + MAX_AGE_MS;
+        }
+
         /** Whether the search can end with this click. Its answer is to hold until {@code untilMs}. */
         public boolean isSettledBy(ClickSpan span, long untilMs) {
-            return span.click().eventTimeMs() >= oldestMs
+            return earlier == null
+                    && span.click().eventTimeMs() >= oldestMs
                     && isOwner(span)
                     && span.isSurelyNearest(eventTimeMs, untilMs);
+        }
+
+        private long firstStampMs(long radiusMs) {
+            long firstMs = eventTimeMs - radiusMs - MAX_AHEAD_MS;
+            return earlier == null ? firstMs : Math.max(firstMs, earlier.stampMs());
         }
 
         private boolean isOwner(ClickSpan span) {
             return advertiserId == null || advertiserId == span.click().advertiserId();
         }
+    }
+
+    /** The candidates by all attempts that are stamped before a time. */
+    public record Earlier(long stampMs, List<Candidate> candidates) {
+        public static final Earlier NOTHING = new Earlier(Long.MIN_VALUE, List.of());
     }
 
     /** The sweeps, in order. Each gets the targets that are still open. An id may have millions of attempts, and only the last reads them. */
@@ -77,7 +107,10 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
             this.targets = targets;
             this.pass = pass;
             long radiusMs = pass.radiusMs;
-            fromMs = targets.stream().mapToLong(Target::eventTimeMs).min().orElseThrow() - radiusMs - MAX_AHEAD_MS;
+            fromMs = targets.stream()
+                    .mapToLong(target -> target.firstStampMs(radiusMs))
+                    .min()
+                    .orElseThrow();
             toMs = targets.stream()
                     .mapToLong(target -> Math.min(target.eventTimeMs + radiusMs + MAX_AGE_MS, target.lastStampMs))
                     .max()
@@ -143,11 +176,13 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
         }
 
         List<Candidate> candidates(Target target) {
-            return spans.stream()
-                    .filter(target::isOwner)
-                    .map(span -> new Candidate(span.click(), span.distanceMs(target.eventTimeMs)))
-                    .filter(candidate -> candidate.distanceMs() <= HORIZON_MS)
-                    .toList();
+            List<Candidate> all = target.earlier == null ? List.of() : target.earlier.candidates();
+            for (ClickSpan span : spans) {
+                if (target.isOwner(span) && span.distanceMs(target.eventTimeMs) <= HORIZON_MS) {
+                    all = Candidate.with(all, span, target.eventTimeMs);
+                }
+            }
+            return all;
         }
     }
 
@@ -169,7 +204,10 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
     public NearClicks(Collection<Target> targets, long untilMs, long endPosition) {
         this.untilMs = untilMs;
         this.endPosition = endPosition;
-        open.put(Pass.CLICKS_OF_THE_DAY, new ArrayList<>(new LinkedHashSet<>(targets)));
+        for (Target target : new LinkedHashSet<>(targets)) {
+            Pass first = target.earlier == null ? Pass.CLICKS_OF_THE_DAY : Pass.ATTEMPTS;
+            open.computeIfAbsent(first, _ -> new ArrayList<>()).add(target);
+        }
     }
 
     /** All {@link #step steps} at once. */
