@@ -1,5 +1,6 @@
 package clickledger.server.admin;
 
+import clickledger.cluster.config.LeastHeap;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.config.Tolerance;
@@ -35,6 +36,7 @@ public final class NodeRoutes {
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
 
     private final NodeServices node;
+    private final long heapBytes;
 
     /**
      * The nodes, and how far the shards are from where they ought to be.
@@ -101,7 +103,9 @@ public final class NodeRoutes {
     record ShardCount(
             @Nullable Integer clickShards, @Nullable Long version) {}
 
-    public NodeRoutes(NodeServices node) {
+    /** @param heapBytes this node's, which stands for the others' too */
+    public NodeRoutes(NodeServices node, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.node = node;
     }
 
@@ -244,6 +248,12 @@ public final class NodeRoutes {
             throw Problem.invalid(
                     "click_shards must be from " + present + " to " + most + ": shards can't be taken away, and "
                             + Growth.MAX_CLICK_SHARDS_A_NODE + " for each active node is the most");
+        }
+        if (shards > present) {
+            int replicasPerNode = Math.toIntExact(Math.ceilDiv((long) shards * roster.replicas(), activeNodes));
+            LeastHeap.problem(heapBytes, replicasPerNode).ifPresent(problem -> {
+                throw Problem.conflict(problem + "; raise it on every node first");
+            });
         }
         return shards;
     }

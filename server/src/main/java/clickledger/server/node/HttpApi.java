@@ -154,7 +154,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new SetAsideRoutes(node).routes());
         routes.addAll(new TrustRoutes(node).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
-        routes.addAll(new NodeRoutes(node).routes());
+        routes.addAll(new NodeRoutes(node, Runtime.getRuntime().maxMemory()).routes());
         routes.addAll(new UpgradeRoutes(node).routes());
         routes.add(Health.route(node, seals));
         routes.addAll(new BackupRoutes(node).routes());

@@ -98,6 +98,7 @@ public final class Node implements AutoCloseable {
             DiskLabel.requireOwn(config, data);
             StateFolder.enter(config);
             FolderMigration.run(config, new LocalDisk(config.stateDir()), data);
+            Replicas.checkHeap(config, data);
         }));
         ColdLabel coldLabel = ColdLabel.open(config);
         LocalMachine machine = own(

@@ -1,6 +1,10 @@
 package clickledger.server.node;
 
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.LeastHeap;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.members.RosterKeeper;
@@ -19,9 +23,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
     /** What a node needs whatever its heap: classes' data, caches, and a request of the largest size. */
     private static final long FIXED_NODE_BYTES = 96 << 20;
 
@@ -46,6 +55,15 @@ public final class Replicas {
                         config.heapBytes(),
                         HexFormat.of().formatHex(config.definition().adminTokenSha256()));
         };
+    }
+
+    /** Refuses too small a heap on a folder that has never served. A node that has is only warned: it may never get a large request. */
+    static void checkHeap(NodeConfig config, Disk data) throws IOException {
+        Optional<String> problem = LeastHeap.problem(config.heapBytes(), replicasPerNode(config, ShardId.Kind.CLICK));
+        if (problem.isPresent() && !DiskLabel.hasServed(data)) {
+            throw new ConfigException(problem.get());
+        }
+        problem.ifPresent(LOG::warn);
     }
 
     private static final class ClickShare implements ClickShard.Share {
