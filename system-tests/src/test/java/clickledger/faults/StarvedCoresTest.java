@@ -1,0 +1,35 @@
+package clickledger.faults;
+
+import clickledger.faults.clients.Patience;
+import clickledger.faults.rig.Scenario;
+import clickledger.faults.rig.StarvedCore;
+import java.time.LocalDate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The other tests wait for free cores. This one takes them away, and demands no service until they are back. */
+@Tag("faults")
+class StarvedCoresTest {
+    private static final int BUSY_LOOPS = 8;
+    private static final long PHASE_MS = 12_000;
+
+    @Test
+    void allNodesShareOneBusyCoreThroughASealAndACrash() throws Exception {
+        StarvedCore.assumeAvailable();
+        new Scenario("starved-cores", 111).atFullSpeed().check(trial -> {
+            LocalDate period;
+            try (StarvedCore core = new StarvedCore(trial, BUSY_LOOPS)) {
+                period = trial.cut();
+                core.confine(trial.machines.all());
+                Patience.hold(PHASE_MS);
+
+                trial.machines.kill(1);
+                trial.machines.start(1);
+                core.confine(1);
+                Patience.hold(PHASE_MS);
+            }
+            trial.recover();
+            trial.clients.awaitSealed(period);
+        });
+    }
+}
