@@ -1,11 +1,24 @@
-# A node starts on a heap that is too small for its replicas (open)
+# A node started on a heap that was too small for its replicas
 
 A27. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
-**How it shows.** It gives no warning, and runs out of memory under load. The review did not run it.
+**How it showed.** One node with twelve ledger shards took, in turn: requests of 100 clicks; 320,000 clicks in requests of 2,000, four at a time; two requests of 100,000; and three of those at once. Each case ran once.
 
-**Cause.** `Setting.MEMORY_HEAP` allows 64m whatever the node holds.
+| click replicas | ran out of heap, and in which step | came through |
+|---|---|---|
+| 1 | 64m in the third; 96m and 112m in the last | 128m |
+| 3 | 64m in the second; 128m in the last | 144m, 160m, 192m |
+| 6 | 160m in the last | |
+| 12 | 128m in the third; 192m in the last | 256m |
+| 32 | | 256m |
 
-**Suggested fix,** not tried. Compare the heap with what the replicas need, at the start and when shards are added.
+**Cause.** `memory.heap` could be 64m whatever the node held. The budgets shrink with the heap only so far: that for bodies is at least 48 MiB.
 
-**Test.** None yet.
+**Fix.** `LeastHeap` is 120m and 8m for each click replica, up to 256m, which is also the least default. A node whose data folder has never served refuses less. So does a request for more click shards, which goes by the heap of the node that takes it.
+
+**Left on purpose.** Every heap in the table took the first step, so a quiet cluster may be running on any of them. A node that has served therefore starts as before, with a warning.
+The floor is no proof either. It was measured with short ids and no followers, and [longer ids](2027-01-07-long-ids-end-a-small-node.md) once ended a node of 512m. Raising `replicas` or removing nodes is not checked.
+
+**What lost.** The sum that `Replicas` sets aside, 96m and 48m a replica: it asks 1.6g for 32 replicas, which came through on 256m.
+
+**Tests.** `ReplicasTest`, and `NodeRoutesTest.shardsAreNotAddedPastWhatTheHeapHolds`.
