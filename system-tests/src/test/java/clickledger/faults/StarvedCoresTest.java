@@ -23,9 +23,7 @@ class StarvedCoresTest {
                 core.confine(trial.machines.all());
                 Patience.hold(PHASE_MS);
 
-                trial.machines.kill(1);
-                trial.machines.start(1);
-                core.confine(1);
+                core.crashAndRestart(1);
                 Patience.hold(PHASE_MS);
             }
             trial.recover();

@@ -45,6 +45,14 @@ public final class StarvedCore implements AutoCloseable {
         moveTo(core, nodes);
     }
 
+    /** Each thread of a killed process must run to end, and one of the lowest priority can wait minutes for this core. */
+    public void crashAndRestart(int node) throws IOException {
+        moveTo(allCores, node);
+        trial.machines.kill(node);
+        trial.machines.start(node);
+        confine(node);
+    }
+
     /** Gives all nodes their cores back. */
     @Override
     public void close() {
