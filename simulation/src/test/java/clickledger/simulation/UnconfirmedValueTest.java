@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,40 @@ class UnconfirmedValueTest {
     @Test
     void norWhileTheyKeepUp() {
         assertNoWrongCheckpointIsStored(false);
+    }
+
+    /** A copy of that checkpoint would give the statement a second vote. */
+    @Test
+    void aCheckpointIsNotStoredWithAStatementThatOnlyItsReplicaHasWritten() {
+        start(real -> real, this::withLateStatements);
+        click();
+        holdFollowersBack();
+        new Timekeeper(world)
+                .advanceTo(SETUP.spec().calendar().cutMs(SETUP.spec().firstPeriod()));
+        assertThat(world.scheduler().runUntil(() -> hasStatement(leader), Inspector.PATIENCE_MS))
+                .isTrue();
+        world.scheduler().runFor(2000);
+
+        inspector.ask(LEDGER, new SaveCheckpoint());
+        boolean storesIt = world.scheduler().runUntil(this::leaderHasStoredAStatement, 15_000);
+
+        assertThat(world.group(LEDGER).members())
+                .allMatch(Member::serving)
+                .filteredOn(UnconfirmedValueTest::hasStatement)
+                .containsExactly(leader);
+        assertThat(storesIt).as("whether the leader stores it alone").isFalse();
+        lagging.clear();
+        assertThat(world.scheduler().runUntil(this::leaderHasStoredAStatement, Inspector.PATIENCE_MS))
+                .as("whether it does once a follower has written the same")
+                .isTrue();
+    }
+
+    private static boolean hasStatement(Member replica) {
+        return replica.disk().files().list().stream().anyMatch(name -> name.endsWith("statement"));
+    }
+
+    private boolean leaderHasStoredAStatement() {
+        return leader.disk().checkpointedFiles().anyMatch(file -> file.name().endsWith("statement"));
     }
 
     @Test
@@ -164,11 +199,25 @@ class UnconfirmedValueTest {
     }
 
     private ReplicaContext withLatePublishes(ReplicaContext context) {
+        return withLateWork(context, () -> true);
+    }
+
+    private ReplicaContext withLateStatements(ReplicaContext context) {
+        return withLateWork(
+                context,
+                () -> StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getMethodName().equals("writeUntilRight"))));
+    }
+
+    private ReplicaContext withLateWork(ReplicaContext context, BooleanSupplier isMeant) {
         Loop late = Interposer.wrap(
                 Loop.class,
                 context.loop(),
                 "background",
-                (work, background) -> onceCaughtUp(context, () -> background.apply(work)));
+                (work, background) -> isMeant.getAsBoolean()
+                        ? onceCaughtUp(context, () -> background.apply(work))
+                        : background.apply(work));
         return Interposer.wrap(ReplicaContext.class, context, "loop", (_, _) -> late);
     }
 
