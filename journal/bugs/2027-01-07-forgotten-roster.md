@@ -16,7 +16,7 @@ and each read, and every node before a change. It logs the copy once for each lo
 
 **Still open.** If the nodes are changed while every node that knows the lost changes is away, there are two lists. An id can then be given out twice, and the list with the higher
 version wins when they meet. The leader can't tell that from nodes that are merely down, and waiting for all would forbid replacing a dead one. A merge of the lists was not tried.
-`anIdIsNotGivenOutAgainWhileAllWhoKnowOfItAreAway` shows it.
+Since 0.4.0 the admin folder remembers the last id, so `nodes add` gives none twice: see `ShutOutTest.norOneThatWasGivenOutInAHistoryThatNoNodeHas`. A caller of the API must give `after_id` itself.
 
 **Why no leader can give the right id.** Take two histories. In one, nodes 4 and 5 were added while the survivor was down, and are away now. In the other, nothing was added. The survivor's disk, the new machines and every message
 that arrives are the same in both, so the leader does the same in both, and the next id is 6 in one and 4 in the other. These were thought through, and none was built:

@@ -46,13 +46,13 @@ class ForgottenRosterTest {
         assertThat(add("third").members()).extracting(Member::id).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
+    /** No node in reach knows the id. That the command remembers it by itself is shown by {@code ShutOutTest}. */
     @Test
-    void anIdIsNotGivenOutAgainWhileAllWhoKnowOfItAreAway() throws IOException {
+    void anAdditionSkipsTheIdsThatOnlyItsCallerRemembers() throws IOException {
         Roster first = inspector.ask(ShardId.CONTROL, new RosterChange.Read());
         addTwoNodesUnseen();
         goOnFromTheSurvivor(first);
 
-        // As the command does, from the admin folder.
         assertThat(add(new RosterChange.Add("third:1", "", null).after(last.lastId()))
                         .lastId())
                 .as("the id of the next node")

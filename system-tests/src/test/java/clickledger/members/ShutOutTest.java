@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -79,6 +80,33 @@ class ShutOutTest {
 
         assertThat(home.resolve("new/node.properties")).content().contains("node.id=8");
         assertThat(lastId).hasContent("8");
+    }
+
+    /** The operator names no id, and writes no file but the runbook's. */
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void norOneThatWasGivenOutInAHistoryThatNoNodeHas(@TempDir Path folder) throws IOException {
+        found(folder, 3);
+        stop("node-1");
+        eventually()
+                .until(() -> admin("nodes add " + address(4) + " --no-wait --out " + home.resolve("first"))
+                                .exitCode()
+                        == 0);
+        assertThat(home.resolve("first/node.properties")).content().contains("node.id=4");
+        for (String lost : List.of("node-2", "node-3")) {
+            stop(lost);
+            Files.move(home.resolve(lost + "/data"), folder.resolve(lost));
+            Files.deleteIfExists(home.resolve(lost + "/roster"));
+        }
+        start("node-1", "node-2", "node-3");
+        Files.createFile(home.resolve("node-1/data/lost-disks-are-gone"));
+        awaitHealthy();
+        assertThat(duties()).isEqualTo("1 \"active\", 2 \"active\", 3 \"active\"");
+
+        admin("nodes add " + address(5) + " --no-wait --out " + home.resolve("second"))
+                .succeeded();
+
+        assertThat(home.resolve("second/node.properties")).content().contains("node.id=5");
     }
 
     @Test
