@@ -60,7 +60,25 @@ class SetAsideLogTest {
         assertThat(billedAfterTheLoss()).isEqualTo(20);
     }
 
-    private long billedAfterTheLoss() throws IOException {
+    @Test
+    void aLogWhoseRowsAreHiddenByDamageIsListedWithThatReason() throws IOException {
+        survivor.crash();
+        survivor.expectDamage();
+        SimulatedDisk disk = survivor.dataDisk();
+        disk.flipBit("click-0/log/raft-meta");
+        disk.paths("click-0/log/log_.*").stream()
+                .filter(segment -> disk.sizeBytes(segment) > 0)
+                .forEach(segment -> disk.flipBit(segment, 20, 0));
+
+        goOnWithoutTheOthers();
+
+        assertThat(new SetAsideOperator(world).list()).singleElement().satisfies(item -> {
+            assertThat(item.rows()).isZero();
+            assertThat(item.problem()).contains("fails its checksums, and may hide rows");
+        });
+    }
+
+    private void goOnWithoutTheOthers() throws IOException {
         for (Node lost : List.of(world.node(1), world.node(3))) {
             lost.mount(lost.newDisk(), lost.configDisk());
         }
@@ -71,6 +89,10 @@ class SetAsideLogTest {
         }
         await(() -> world.nodes().stream().allMatch(Node::ready));
         scheduler.runFor(5000);
+    }
+
+    private long billedAfterTheLoss() throws IOException {
+        goOnWithoutTheOthers();
         SetAsideOperator operator = new SetAsideOperator(world);
         assertThat(operator.list()).hasSize(1);
         operator.resendAll();

@@ -46,6 +46,9 @@ final class ShardQuarantine {
     private static final String MAY_BE_NO_LOSS =
             "nothing need be lost: these rows may never have been confirmed, as when an outage cuts a write short";
 
+    private static final String MAY_HIDE_ROWS =
+            "a part of the log fails its checksums, and may hide rows that are not counted";
+
     /** A history, and what this run of the node has found out about it. */
     private static final class Case {
         Drop drop;
@@ -273,7 +276,10 @@ final class ShardQuarantine {
                     boolean isRead = missing.unread() == null;
                     boolean mayBeNoLoss = missing.rows() > 0 && !missing.hasCommittedRows();
                     each.lastTerm = missing.history().lastTerm();
-                    each.problem = joined(isRead && mayBeNoLoss ? MAY_BE_NO_LOSS : missing.unread(), missing.byHand());
+                    String doubt = joined(
+                            isRead && mayBeNoLoss ? MAY_BE_NO_LOSS : missing.unread(),
+                            missing.history().hasDamage() ? MAY_HIDE_ROWS : null);
+                    each.problem = joined(doubt, missing.byHand());
                     each.missingRows = isRead ? missing.rows() : null;
                     each.failedReads += isRead ? 0 : 1;
                     return missing;
