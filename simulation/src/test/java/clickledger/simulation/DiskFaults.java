@@ -42,6 +42,7 @@ final class DiskFaults {
     private final boolean moving;
     private final int maxUnsound;
     private final Consumer<Runnable> soon;
+    private final TrustingOperator operator;
     private final Map<Node, BooleanSupplier> unsound = new LinkedHashMap<>();
 
     /** Each node's data disk at earlier times, for as long as it keeps the marks that show them to be old. */
@@ -67,6 +68,7 @@ final class DiskFaults {
         maxUnsound = moving ? 1 : (world.nodes().size() - 1) / 2;
         this.soon = soon;
         scheduler = world.scheduler();
+        operator = new TrustingOperator(world, unsound::containsKey, node -> !marked.contains(node));
     }
 
     List<Consumer<Node>> all() {
@@ -117,13 +119,7 @@ final class DiskFaults {
         world.nodes().stream()
                 .filter(node -> !unsound.containsKey(node) && node.ready())
                 .forEach(marked::add);
-        if (!marked.containsAll(unsound.keySet())
-                && world.nodes().stream().allMatch(Node::running)
-                && world.groups().stream().anyMatch(group -> group.leaders().isEmpty() && group.mayAwaitAWord())) {
-            world.nodes().stream()
-                    .filter(node -> !unsound.containsKey(node) && node.isInDoubt())
-                    .forEach(Node::trust);
-        }
+        operator.look();
     }
 
     private void empty(Node node) {

@@ -4,13 +4,18 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Asks for more click shards, and sometimes thinks better of it. */
 final class GrowthOperator {
     private static final int MOST_NEW_SHARDS = 3;
     private static final int LONGEST_GAP_MS = 6000;
+    private static final String CONSENT = "lost-disks-are-gone";
+    private static final long CONSENT_TAKEN_MS = 15_000;
 
     private final World world;
     private final Inspector inspector;
@@ -46,6 +51,24 @@ final class GrowthOperator {
     /** For a healed cluster, as are those below. */
     void want(int newShards) {
         inspector.ask(ShardId.CONTROL, new RosterChange.WantClickShards(firstShards + newShards));
+    }
+
+    /** On a node that is only cut off. It gives up no disk, and must not wait there for a later loss. */
+    void consentInVain() {
+        Scheduler scheduler = world.scheduler();
+        Node node = world.node(1 + scheduler.random().nextInt(world.nodes().size()));
+        world.network().isolate(node);
+        scheduler.runFor(1500);
+        try {
+            node.dataDisk().replace(CONSENT, new byte[0]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        inspector.check(
+                scheduler.runUntil(() -> !node.dataDisk().exists(CONSENT), CONSENT_TAKEN_MS),
+                Invariant.NOTHING_IS_LEFT_OVER,
+                () -> "node " + node.id() + " keeps " + CONSENT);
+        world.network().heal();
     }
 
     /** Waits until nothing more is to happen, and every node knows the map. */

@@ -56,6 +56,9 @@ class GrowthTest {
         operator.awaitEnd();
         schedule.work(20, 6);
         rule.sealAndAudit();
+        operator.consentInVain();
+        schedule.faults().awaitRecovery();
+        new MendAudit(new Inspector(world)).run();
         return births;
     }
 

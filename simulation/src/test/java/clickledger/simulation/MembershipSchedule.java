@@ -20,7 +20,6 @@ import java.util.List;
  */
 final class MembershipSchedule {
     private static final ShardId LIST = ShardId.click(0);
-    private static final long OPERATOR_MS = 3000;
 
     private final Scheduler scheduler;
     private final World world;
@@ -51,7 +50,7 @@ final class MembershipSchedule {
             }
             node.start();
         }
-        trustWhereNeeded();
+        TrustingOperator.watch(world, node -> !living.contains(node));
         add();
         for (int changes = 0; changes < 3; changes++) {
             var _ = world.outside().callLeader(ShardId.CONTROL, anyChange(), 1000);
@@ -106,19 +105,6 @@ final class MembershipSchedule {
             }
         }
         world.nodes().stream().filter(node -> !living.contains(node)).forEach(Node::crash);
-    }
-
-    /** A bare majority with a rebooted machine waits for an operator. The word comes only once all other shards have resumed. */
-    private void trustWhereNeeded() {
-        scheduler.after(OPERATOR_MS, () -> {
-            List<Group> waiting = world.groups().stream()
-                    .filter(group -> group.leaders().isEmpty())
-                    .toList();
-            if (!waiting.isEmpty() && waiting.stream().allMatch(Group::mayAwaitAWord)) {
-                living.stream().filter(Node::isInDoubt).forEach(Node::trust);
-            }
-            trustWhereNeeded();
-        });
     }
 
     private RosterChange anyChange() {

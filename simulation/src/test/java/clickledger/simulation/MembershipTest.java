@@ -225,8 +225,7 @@ class MembershipTest {
         Node control = world.group(ShardId.CONTROL).leaders().getFirst().node();
         control.crash();
         control.start();
-        // The word counts only in the shards that a power cut has left waiting for one.
-        scheduler.after(4000, control::trust);
+        TrustingOperator.watch(world, world.node(pair[0])::equals);
 
         List<Boolean> stuck = movesOnto(pair[0], before, after);
         await(() -> IntStream.range(0, stuck.size())

@@ -142,8 +142,11 @@ class OutvotedStateTest {
     /** The word counts only where a power cut has left the node waiting for one. */
     private void start(Node node) {
         node.start();
-        world.scheduler().after(4000, node::trust);
-        world.scheduler().runFor(20_000);
+        TrustingOperator operator = new TrustingOperator(world, any -> !any.running(), _ -> true);
+        for (int seconds = 0; seconds < 20; seconds++) {
+            world.scheduler().runFor(1000);
+            operator.look();
+        }
     }
 
     private static void assertHalted(Node node, String reason) {

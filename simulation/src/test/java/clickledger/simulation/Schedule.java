@@ -3,7 +3,6 @@ package clickledger.simulation;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.testkit.CountingModel.DAY_MS;
 
-import clickledger.cluster.aside.SetAside;
 import clickledger.core.ledger.CountReads.ReadStatus;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
@@ -13,7 +12,6 @@ import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
@@ -198,7 +196,7 @@ final class Schedule {
                 scheduler.runUntil(() -> writers.allAnswered() && credits.allAnswered(), Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
-        checkNothingIsSetAside();
+        new SetAsideAudit(world).run();
         tokens.checkAllFollow();
         BillingCalendar calendar = world.spec().calendar();
         int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
@@ -213,23 +211,6 @@ final class Schedule {
         return endMs;
     }
 
-    /**
-     * No fault here loses history. Only a dropped log on a bad sector is set aside, or a last write after an operator's word.
-     * {@link MendAudit} objects if committed rows are.
-     */
-    private void checkNothingIsSetAside() {
-        boolean replaced =
-                scheduler.runUntil(() -> world.groups().stream().allMatch(Group::logsEndAlike), Inspector.PATIENCE_MS);
-        scheduler.check(replaced, LIVE_AFTER_HEALING, () -> "a log keeps a deposed leader's entries");
-        scheduler.runFor(1000);
-        List<SetAside.Item> items = new SetAsideOperator(world).list();
-        scheduler.check(
-                world.nodes().stream().anyMatch(Node::wasTrusted)
-                        || items.stream().allMatch(item -> item.rows() == null),
-                LIVE_AFTER_HEALING,
-                () -> "rows are set aside though no history was lost: " + items);
-    }
-
     Outcome audit(long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         readers.readPeriods();
@@ -241,6 +222,7 @@ final class Schedule {
         new MendAudit(inspector).run();
         awaitWholeCheckpoints();
         long adjustments = auditSeals(truths, endMs);
+        new HealedAudit(world).run();
         int seals = lastPeriod - world.spec().firstPeriod() + 1;
         return new Outcome(
                 scheduler.fingerprint(),
@@ -264,6 +246,7 @@ final class Schedule {
             new ChainAudit(inspector)
                     .check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
         }
+        new HealedAudit(world).run();
     }
 
     /** A carried file may have been damaged before a checkpoint named it, so that no fault waited for its repair. */

@@ -6,7 +6,10 @@ import clickledger.cluster.aside.SetAside;
 import clickledger.core.replica.Request;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Does what {@code clickledger set-aside} does, on the nodes that run. */
@@ -14,6 +17,15 @@ record SetAsideOperator(World world) {
     /** Once each node has compared all that it has dropped. */
     List<SetAside.Item> list() {
         return settled().stream().flatMap(report -> report.items().stream()).toList();
+    }
+
+    Map<Node, List<SetAside.Item>> listByNode() {
+        Iterator<SetAside.Report> reports = settled().iterator();
+        Map<Node, List<SetAside.Item>> items = new LinkedHashMap<>();
+        world.nodes().stream()
+                .filter(Node::running)
+                .forEach(node -> items.put(node, reports.next().items()));
+        return items;
     }
 
     SetAside.Resent resend() {

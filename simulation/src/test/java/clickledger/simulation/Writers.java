@@ -41,6 +41,10 @@ final class Writers {
 
     private final World world;
     private final Map<ShardId, Long> lastStampsMs = new HashMap<>();
+
+    /** When a verdict's delivery got an answer by which it waits for nothing. */
+    private final Map<Verdict, Long> settledAtMs = new HashMap<>();
+
     private int unanswered;
     private ShardMap map;
 
@@ -84,6 +88,7 @@ final class Writers {
             delivery.add(number.apply(item));
             sent.add(delivery.getLast());
         }
+        long sentAtMs = world.scheduler().nowMs();
         long knownStampMs = lastStampsMs.getOrDefault(shard, 0L);
         world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
             world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
@@ -94,7 +99,7 @@ final class Writers {
                         checkHeldBack(delivery.get(i), stored.status(i));
                         early.add(items.get(i));
                     } else if (stored.isUnread(i)) {
-                        checkUnread(delivery.get(i));
+                        checkUnread(delivery.get(i), sentAtMs);
                         early.add(items.get(i));
                     } else if (stored.status(i) == ItemStatus.EARLY) {
                         // An earlier try, whose answer was lost, may have stored it.
@@ -103,6 +108,9 @@ final class Writers {
                     } else {
                         lastStampsMs.merge(shard, stored.stampMs(), Math::max);
                         confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
+                        if (stored.status(i) != ItemStatus.PENDING) {
+                            noteSettled(delivery.get(i));
+                        }
                     }
                 }
                 if (early.isEmpty()) {
@@ -114,6 +122,7 @@ final class Writers {
             }
             if (Refusal.of(failure).code() != Refusal.Code.UNKNOWN) {
                 certainlyNotStored.addAll(delivery);
+                delivery.forEach(this::noteSettled);
             }
             if (Refusal.of(failure).code() == Refusal.Code.MOVED) {
                 followMove(shard, () -> send(items, number, request));
@@ -140,16 +149,29 @@ final class Writers {
                         () -> item + " overtook an earlier copy that was put off");
     }
 
-    /** Only a void makes an attempt wait for a search. A rule's voids don't, since they have their clicks. */
-    private void checkUnread(Object item) {
+    /**
+     * Only in a cluster with a backfill does an attempt wait for a search, and only for a void of its id that is under way or pending.
+     * A rule's voids have their clicks.
+     */
+    private void checkUnread(Object item, long sentAtMs) {
         world.scheduler()
                 .check(
                         item instanceof Attempt attempt
                                 && sent.stream()
+                                        .anyMatch(other -> other instanceof Attempt any && any.backfill() != null)
+                                && sent.stream()
                                         .anyMatch(other -> other instanceof Verdict verdict
-                                                && verdict.clickId().equals(attempt.clickId())),
+                                                && verdict.action() == Verdict.Action.VOID
+                                                && verdict.clickId().equals(attempt.clickId())
+                                                && settledAtMs.getOrDefault(verdict, Long.MAX_VALUE) >= sentAtMs),
                         Invariant.COUNTED_EXACTLY_ONCE,
                         () -> item + " was put off for a search, though no void waits for its id");
+    }
+
+    private void noteSettled(Object item) {
+        if (item instanceof Verdict verdict) {
+            settledAtMs.put(verdict, world.scheduler().nowMs());
+        }
     }
 
     /** No archived row shows whether this answer was right, so it is judged by a stamp that the shard had reached. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One shard, seen from above. It holds the replicas to what consensus promises. */
@@ -100,10 +101,11 @@ public final class Group {
     }
 
     /**
-     * Whether the members that run may have to wait for a node or an operator. They need not if each list of the latest log's
-     * voters has a proven majority up, or one more than a majority, or all.
+     * Whether it can't resume without an operator. It can if each list of the latest log's voters has a proven majority up, or one
+     * more than a majority, or all. A voter on an unharmed node has yet to open its log, and one that is lost counts toward all
+     * unless its node is silent about it.
      */
-    public boolean mayAwaitAWord() {
+    public boolean awaitsAWord(Predicate<Node> isHarmed, Predicate<Node> isSilent) {
         List<RaftMember> up = world.nodes().stream()
                 .flatMap(node -> on(node.id()).raft().stream())
                 .toList();
@@ -118,7 +120,14 @@ public final class Group {
                     up.stream().filter(member -> voters.contains(member.self())).toList();
             long proven = present.stream().filter(member -> !member.isInDoubt()).count();
             int majority = voters.size() / 2 + 1;
-            return proven < majority && present.size() <= majority && present.size() < voters.size();
+            List<Node> absent = voters.stream()
+                    .filter(voter -> present.stream().map(RaftMember::self).noneMatch(voter::equals))
+                    .map(voter -> world.node(voter.node()))
+                    .toList();
+            return proven < majority
+                    && present.size() <= majority
+                    && absent.stream().allMatch(isHarmed)
+                    && absent.stream().anyMatch(isSilent);
         });
     }
 

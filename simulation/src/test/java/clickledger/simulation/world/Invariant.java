@@ -60,6 +60,12 @@ public enum Invariant {
     /** Where little else is wrong, a failover, the spread of a roster, a repair and a founding each end within their bound. */
     RECOVERY_IS_PROMPT,
 
+    /** Once the faults have healed, the status of every node finds no problem. */
+    HEALED_IS_HEALTHY,
+
+    /** By then no node has a replica, a file or a consent that the roster and its checkpoints don't explain. */
+    NOTHING_IS_LEFT_OVER,
+
     /** Once the faults end, every request is answered, the watermark catches up and every cut period seals. */
     LIVE_AFTER_HEALING
 }

@@ -24,6 +24,11 @@ public record Member(Node node, ShardId shard) {
         return raft().map(raft -> raft.status().term());
     }
 
+    /** Whether its log still has its first entry. */
+    public boolean isLogWhole() {
+        return raft().filter(member -> member.log().baseIndex() < 0).isPresent();
+    }
+
     public boolean serving() {
         return report().filter(ReplicaReport::serving).isPresent();
     }

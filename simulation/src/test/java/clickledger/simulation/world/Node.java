@@ -10,6 +10,7 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
+import clickledger.server.http.NodeServices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -54,7 +55,6 @@ public final class Node {
     private Program program;
     private Predicate<String> crashesAt;
     private boolean diskLow;
-    private boolean wasTrusted;
     private boolean scrubsSlowly;
     private boolean miscounted;
     private boolean decidesWrongly;
@@ -62,6 +62,7 @@ public final class Node {
     private boolean diskSlow;
     private long leastDiskDelayMs;
     private boolean badDisk;
+    private boolean hasHadBadDisk;
     private boolean damaged;
     private boolean unmended;
     private boolean intact = true;
@@ -186,18 +187,21 @@ public final class Node {
     /** The same, but it arrives only when the result is run. */
     public Runnable delayedWord() {
         trace("is trusted");
-        wasTrusted = true;
         CompletableFuture<Doubts.Word> word = receive(
                         running -> running.transport().dispatch(id, new Doubts.ReadRun()))
                 .thenApply(run -> new Doubts.Word(((Doubts.Run) run).id()));
         return () -> {
-            var _ = word.thenCompose(
-                    given -> receive(running -> running.transport().dispatch(id, given)));
+            var _ = word.thenCompose(given ->
+                    receive(running -> running.transport().dispatch(id, given).thenAccept(freed -> {
+                        if (!((Doubts.Report) freed).shards().isEmpty()) {
+                            world.noteWord(running.wallClock().millis());
+                        }
+                    })));
         };
     }
 
-    public boolean wasTrusted() {
-        return wasTrusted;
+    public boolean hasHadBadDisk() {
+        return hasHadBadDisk;
     }
 
     /** Whether a log of it has yet to be proven. */
@@ -301,6 +305,7 @@ public final class Node {
     public void expectDiskErrors() {
         disturb();
         badDisk = true;
+        hasHadBadDisk = true;
     }
 
     /** Likewise, and it may have to mend files. */
@@ -598,6 +603,11 @@ public final class Node {
     /** What its heartbeats say of its replicas. It must be running. */
     public List<ReplicaReport> reports() {
         return program.host().reports();
+    }
+
+    /** What its HTTP routes would use. It must be running. */
+    public NodeServices services() {
+        return program.services();
     }
 
     /** What the status would show of it. It must be running. */

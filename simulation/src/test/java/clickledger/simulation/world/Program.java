@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.host.RaftHost;
@@ -9,12 +10,20 @@ import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.node.Replication;
+import clickledger.cluster.offload.OffloadService;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.server.admin.health.CertificateWatch;
+import clickledger.server.admin.health.SideDisks;
+import clickledger.server.http.NodeServices;
+import clickledger.server.ingest.GatewayReport;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -35,6 +44,13 @@ import java.util.stream.Stream;
 
 /** One run of a node's program, from its start to its crash, wired as a real node's replication is. */
 final class Program implements Machine {
+    private static final Set<Class<?>> NOT_SERVED = Set.of(
+            GatewayReport.Read.class,
+            CertificateWatch.Read.class,
+            SideDisks.Read.class,
+            ContinuousBackup.Read.class,
+            OffloadService.Read.class);
+
     private final World world;
     private final Scheduler scheduler;
     private final Node node;
@@ -201,6 +217,26 @@ final class Program implements Machine {
 
     RaftHost host() {
         return replication.host();
+    }
+
+    /** A simulated node has no gateway, certificates or side disks. Backups and offloading have checks of their own. */
+    NodeServices services() {
+        Shards shards = Interposer.around(
+                Shards.class,
+                replication.router(),
+                (method, arguments, call) -> method.equals("callNode") && NOT_SERVED.contains(arguments[1].getClass())
+                        ? Caller.absent()
+                        : call.get());
+        Peers peers = replication.peers();
+        return new NodeServices(
+                world.spec(),
+                false,
+                shards,
+                transport,
+                peers::nodes,
+                peers::cutOffFrom,
+                roster.directory()::allows,
+                new PrometheusRegistry());
     }
 
     boolean clockLags() {

@@ -65,6 +65,7 @@ public final class World {
     private NodeService service = (_, _) -> Caller.absent();
     private boolean trustsEveryDisk;
     private Buckets buckets;
+    private long lastWordMs = Long.MIN_VALUE;
     private long skippedMs;
     private long skippedAtMs;
 
@@ -133,6 +134,15 @@ public final class World {
 
     boolean trustsEveryDisk() {
         return trustsEveryDisk;
+    }
+
+    void noteWord(long atMs) {
+        lastWordMs = Math.max(lastWordMs, atMs);
+    }
+
+    /** When an operator's word last ended a doubt, by that machine's clock. */
+    public long lastWordMs() {
+        return lastWordMs;
     }
 
     public void serveNodeRequests(NodeService with) {
