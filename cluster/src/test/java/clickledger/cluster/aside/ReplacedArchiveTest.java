@@ -21,10 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** A record whose files were not kept can never be read, and its history would be listed as a loss for ever. */
 class ReplacedArchiveTest {
-    private static final Function<FileStore, List<byte[]>> DAMAGED = _ -> {
-        throw new DamagedFileException("manifest", "a bit has flipped");
-    };
-
     @Test
     void aSegmentThatTheNextCheckpointHasIsNotKept() throws IOException {
         ReplacedArchive archive = replace(List.of(segments("a1 v1", "a2 v2")), "a1", "v1");
@@ -43,7 +39,10 @@ class ReplacedArchiveTest {
 
     @Test
     void bothHoldBesideADamagedDay() throws IOException {
-        ReplacedArchive archive = replace(List.of(DAMAGED, segments("a1 v1", "a2 v2")), "a1", "v1", "a2");
+        Function<FileStore, List<byte[]>> damaged = _ -> {
+            throw new DamagedFileException("manifest", "a bit has flipped");
+        };
+        ReplacedArchive archive = replace(List.of(damaged, segments("a1 v1", "a2 v2")), "a1", "v1", "a2");
 
         assertThat(recordsOf(archive)).containsExactly("a2 v2");
         assertThat(archive.files).containsExactly("a2", "v2");
