@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.cluster.net.Duty;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -59,9 +60,18 @@ final class Trigger {
             struckFile = file;
             return true;
         }
-        return isVictim(context)
-                && file.equals(struckFile)
-                && !victimStartedAgain
+        return isVictim(context) && file.equals(struckFile) && isUnnoticed();
+    }
+
+    /** A follower that begins to only store gives up its state uncompared. Nothing is left to find then, so the value strikes anew. */
+    void armAgainIfDiscarded() {
+        if (victim != null && victim.duty() == Duty.STORING && isUnnoticed()) {
+            victim = null;
+        }
+    }
+
+    private boolean isUnnoticed() {
+        return !victimStartedAgain
                 && victim.node().report().mends().stream()
                         .noneMatch(mend -> mend.shard().equals(victim.shard()));
     }

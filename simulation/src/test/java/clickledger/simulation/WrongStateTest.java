@@ -88,6 +88,9 @@ class WrongStateTest {
             if (step == 12 && one.value() == WrongValue.ROLL_UP) {
                 schedule.clickAds(WrongValue.ROLLED_UP_AD);
             }
+            if (!amidFaults && one.value().spoilsBatches()) {
+                trigger.armAgainIfDiscarded();
+            }
             schedule.sendVerdicts(2);
             schedule.sendThenSkip(8, HOUR_MS);
             world.scheduler().runFor(400);
