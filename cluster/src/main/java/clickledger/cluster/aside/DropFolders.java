@@ -63,11 +63,6 @@ final class DropFolders {
 
     /** Before the replica starts: finishes what a crash cut short, and takes over what release 0.3.0 had rescued. */
     synchronized void recover(ShardId shard, boolean mayGoBack) throws IOException {
-        for (String name : disk.list(shard + DROPPED)) {
-            if (name.endsWith(DRAFT)) {
-                disk.delete(shard + DROPPED + "/" + name);
-            }
-        }
         list(shard).forEach(drop -> lastId.accumulateAndGet(drop.id(), Math::max));
         finishLeaving(shard);
         if (disk.exists(rescuedOf(shard))) {
@@ -99,13 +94,15 @@ final class DropFolders {
         return disk.exists(drop.path() + "/" + RESCUED_IN_PLACE);
     }
 
-    /** It waits for a folder that is being filled, which would pass for a history with no rows. */
+    /** It waits for a folder that is being filled, which would pass for a history with no rows. So a draft is left over, and goes. */
     synchronized List<Drop> list(ShardId shard) throws IOException {
         List<Drop> drops = new ArrayList<>();
         for (String folder : List.of(ASIDE, DROPPED)) {
             for (String name : disk.list(shard + folder)) {
                 if (name.matches("\\d{1,18}")) {
                     drops.add(new Drop(shard, Long.parseLong(name), folder.equals(ASIDE)));
+                } else if (name.endsWith(DRAFT)) {
+                    disk.delete(shard + folder + "/" + name);
                 }
             }
         }

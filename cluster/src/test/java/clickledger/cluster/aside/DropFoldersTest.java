@@ -54,6 +54,16 @@ class DropFoldersTest {
     }
 
     @Test
+    void whatAFailedDeletionLeftGoesWithTheNextListing() throws IOException {
+        DropFolders folders = started(false);
+        disk.replace(SHARD + "/log.dropped/7.draft/log/file", new byte[1]);
+
+        assertThat(folders.list(SHARD)).isEmpty();
+
+        assertThat(disk.paths(".*")).isEmpty();
+    }
+
+    @Test
     void rescuedRowsStayWhereTheEarlierReleaseLooksUntilTheyAreDealtWith() throws IOException {
         rescueAClick();
         DropFolders first = started(true);
