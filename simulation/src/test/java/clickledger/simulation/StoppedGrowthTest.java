@@ -1,11 +1,17 @@
 package clickledger.simulation;
 
 import static clickledger.simulation.HandOverScript.CHILD;
+import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.members.Growth;
 import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.model.Attempt;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.simulation.world.Node;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a growth that is stopped leaves behind. */
@@ -75,6 +81,32 @@ class StoppedGrowthTest {
         assertThat(script.world.roster().growthOrNone().births())
                 .as("the births after a stop")
                 .isEmpty();
+    }
+
+    /** The fence stands for the late request of an earlier control leader. */
+    @Test
+    void aWarmingThatAFenceOvertakesLeavesNoLaterFileOfTheParent() {
+        script.send(script.moving());
+        HandOverScript.Gate saving = script.growUpTo(PARENT, SaveCheckpoint.class);
+        Growth.Plan plan = script.world.roster().growthOrNone().plan();
+        DropInherited none = new DropInherited(script.world.spec().firstPeriod());
+        script.inspector.ask(PARENT, new HandOver.Fence(plan.number(), CHILD, plan.border(), 0, none));
+        String later = "attempts-" + PARENT + "-0000000001-.*";
+        script.post(Stream.generate(script::staying).limit(40).toArray(Attempt[]::new));
+        script.await(
+                "the parent archives later rows",
+                () -> script.world.nodes().stream()
+                        .allMatch(node -> !node.dataDisk()
+                                .paths(PARENT + "/files/" + later)
+                                .isEmpty()));
+
+        saving.open();
+
+        script.operator.awaitEnd();
+        assertThat(script.world.nodes())
+                .allSatisfy(node -> assertThat(node.dataDisk().paths(CHILD + "/files/" + later))
+                        .isEmpty());
+        script.end();
     }
 
     private static boolean hasLog(Node node) {

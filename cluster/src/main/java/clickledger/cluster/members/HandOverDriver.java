@@ -98,15 +98,19 @@ final class HandOverDriver {
                 plans.stream().map(Growth.Plan::parent).distinct().toList();
         return tooOld().thenCompose(tooOld -> Futures.each(
                 parents,
-                parent -> anyCheckpoint(parent).thenCompose(stored -> {
-                    HandOver.Warm warm =
-                            new HandOver.Warm(parent, Seed.forecast(context.spec(), stored.orElseThrow(), tooOld));
-                    return Futures.each(
-                            plans.stream()
-                                    .filter(plan -> plan.parent().equals(parent))
-                                    .toList(),
-                            plan -> ask(plan.child(), warm));
-                })));
+                parent -> anyCheckpoint(parent)
+                        .thenCompose(stored -> Futures.each(
+                                plans.stream()
+                                        .filter(plan -> plan.parent().equals(parent))
+                                        .toList(),
+                                plan -> warm(plan, stored.orElseThrow(), tooOld)))));
+    }
+
+    /** An earlier leader's fence may have come meanwhile. The child would keep the parent's later files, which nothing names there. */
+    private CompletableFuture<Done> warm(Growth.Plan plan, Checkpoint ofParent, DropInherited tooOld) {
+        return Seed.in(ofParent, plan.child()).isPresent()
+                ? Steps.done()
+                : ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), ofParent, tooOld)));
     }
 
     private CompletableFuture<DropInherited> tooOld() {
@@ -124,8 +128,7 @@ final class HandOverDriver {
     /** The first copy may take hours, and is asked for again and again, so it forces no checkpoint unless there is none. */
     private CompletableFuture<HandOver.Births> warmAndFence(
             Growth.Plan plan, ShardMap map, DropInherited tooOld, BooleanSupplier isWanted) {
-        Function<Checkpoint, CompletableFuture<Done>> warm = stored ->
-                ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), stored, tooOld)));
+        Function<Checkpoint, CompletableFuture<Done>> warm = stored -> warm(plan, stored, tooOld);
         long notBeforeMs = map.version() == 0 ? 0 : map.births().getLast().stampMs();
         return anyCheckpoint(plan.parent())
                 .thenCompose(stored -> stored.isPresent()
