@@ -28,6 +28,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -67,9 +68,35 @@ class BelievedLeaderTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "the clicks shown for one id")
+    void norIsItShown() {
+        start(deciding(WrongDecision.MISSED_DUPLICATE));
+        click();
+        wrong = true;
+        click();
+
+        assertThat(entries().getLast().total().clicks())
+                .as("the clicks shown for one id")
+                .isOne();
+    }
+
+    @Test
     void aVoidThatTheLeaderForgetsTakesNoTotalBelowZero() {
         voidTwiceAndForgetTheFirst();
 
+        assertNoTotalBelowZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the totals of a click that is voided twice")
+    void norDoesOneThatAllReplicasForget() {
+        alsoOnFollowers = true;
+        voidTwiceAndForgetTheFirst();
+
+        assertNoTotalBelowZero();
+    }
+
+    private void assertNoTotalBelowZero() {
         assertThat(entries())
                 .as("the totals of a click that is voided twice")
                 .allMatch(entry -> entry.total().clicks() >= 0);
@@ -93,7 +120,7 @@ class BelievedLeaderTest {
     }
 
     @Test
-    void aWrongEntryThatIsShownWhileNoOtherReplicaServesIsNotBilled() {
+    void aWrongEntryOfTheOnlyReplicaThatServesIsNeverShown() {
         Set<Integer> opensNothing = new HashSet<>();
         start(real -> (context, checkpoint) -> {
             if (context.shard().equals(LEDGER) && opensNothing.contains(context.node())) {
@@ -109,10 +136,27 @@ class BelievedLeaderTest {
         }
         trigger.arm(world);
         click();
-        assertThat(entries().getLast().total().costMicros()).as("what is shown").isNotEqualTo(costOf(1));
+        world.scheduler().runFor(60_000);
+        assertThat(trigger.victim()).as("the replica with the wrong entry").isNotNull();
+        assertThat(entries()).as("what is shown while it serves alone").isEmpty();
         opensNothing.clear();
 
-        assertBilled(1);
+        assertThat(firstShown())
+                .singleElement()
+                .matches(entry -> entry.total().costMicros().equals(costOf(1)));
+        assertThat(assertBilled(1).recount().adjustments()).isZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the cost shown of one click")
+    void aLeadersWrongSumOfABatchIsNotShown() {
+        start(real -> (context, checkpoint) -> real.open(delivering(context, PlantedBug::doubled), checkpoint));
+        wrong = true;
+        click();
+
+        assertThat(entries().getLast().total().costMicros())
+                .as("the cost shown of one click")
+                .isEqualTo(costOf(1));
     }
 
     @Test
@@ -152,7 +196,13 @@ class BelievedLeaderTest {
 
     private void assertTheRecountCorrectsTheBillTo(long clicks) {
         wrong = false;
+        List<LedgerEntry> shown = entries();
+
         assertThat(assertBilled(clicks).recount().adjustments()).isOne();
+        assertThat(entries())
+                .as("what was read, and its correction")
+                .startsWith(shown.toArray(LedgerEntry[]::new))
+                .hasSize(shown.size() + 1);
     }
 
     private Seal assertBilled(long clicks) {
@@ -162,6 +212,7 @@ class BelievedLeaderTest {
                 .seal();
         assertThat(seal.clicks()).isEqualTo(clicks);
         assertThat(seal.costMicros()).isEqualTo(costOf(clicks));
+        assertThat(entries().getLast().total().clicks()).isEqualTo(clicks);
         assertThat(entries().getLast().total().costMicros()).isEqualTo(costOf(clicks));
         return seal;
     }
@@ -180,9 +231,7 @@ class BelievedLeaderTest {
         }
         trigger.arm(world);
         inspector.ask(CLICKS, attempt());
-        List<LedgerEntry> shown = inspector
-                .await(LEDGER, readEntries(), read -> !read.entries().isEmpty())
-                .entries();
+        List<LedgerEntry> shown = firstShown();
         world.scheduler().runFor(30_000);
 
         assertThat(shown).as("the entries that were read before the mend").isEqualTo(entries());
@@ -190,7 +239,7 @@ class BelievedLeaderTest {
 
     @Test
     void aWrongTimeInABatchDoesNotMoveTheWatermark() {
-        start(real -> (context, checkpoint) -> real.open(withLateBatch(context), checkpoint));
+        start(real -> (context, checkpoint) -> real.open(delivering(context, BelievedLeaderTest::later), checkpoint));
         wrong = true;
         click();
 
@@ -200,7 +249,7 @@ class BelievedLeaderTest {
     }
 
     @Test
-    void followersThatApplyNothingKeepNoClickFromReaders() {
+    void whileFollowersApplyNothingAClickIsConfirmedAndShowsOnceTheyGoOn() {
         AtomicBoolean stuck = new AtomicBoolean();
         start(real -> (context, checkpoint) -> Interposer.wrap(
                 Replica.class,
@@ -214,8 +263,24 @@ class BelievedLeaderTest {
         stuck.set(true);
         click();
         world.scheduler().runFor(10_000);
+        assertThat(entries()).as("what only the leaders have made").isEmpty();
+        stuck.set(false);
+        world.scheduler().runFor(10_000);
 
         assertThat(entries()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void withAnyOneNodeDownAClickIsConfirmedAndShown(int down) {
+        start(real -> real);
+        world.node(down).crash();
+        click();
+        world.scheduler().runFor(10_000);
+
+        assertThat(entries()).hasSize(1);
+        world.node(down).start();
+        assertBilled(1);
     }
 
     private List<Node> followers(ShardId shard) {
@@ -241,7 +306,7 @@ class BelievedLeaderTest {
                 .open(context, checkpoint);
     }
 
-    private ReplicaContext withLateBatch(ReplicaContext context) {
+    private ReplicaContext delivering(ReplicaContext context, UnaryOperator<DeltaBatch> spoil) {
         return Interposer.wrap(
                 ReplicaContext.class,
                 context,
@@ -253,10 +318,7 @@ class BelievedLeaderTest {
                                             instanceof DeliverBatches(int source, List<DeltaBatch> batches, var _)
                                     && isWrong(context)) {
                                 arguments[1] = new DeliverBatches(
-                                        source,
-                                        batches.stream()
-                                                .map(BelievedLeaderTest::later)
-                                                .toList());
+                                        source, batches.stream().map(spoil).toList());
                             }
                             return call.get();
                         }));
@@ -292,6 +354,12 @@ class BelievedLeaderTest {
 
     private List<LedgerEntry> entries() {
         return inspector.ask(LEDGER, readEntries()).entries();
+    }
+
+    private List<LedgerEntry> firstShown() {
+        return inspector
+                .await(LEDGER, readEntries(), read -> !read.entries().isEmpty())
+                .entries();
     }
 
     private static ReadEntries readEntries() {

@@ -70,6 +70,10 @@ class CrashAtEveryStepTest {
                 round++) {
             schedule.sendVerdicts(1);
             schedule.sendThenSkip(16, 1);
+            if (round >= 4) {
+                // They stay until a follower has confirmed a checkpoint without them, and it may trail by seconds.
+                world.scheduler().runUntil(() -> steps.stream().anyMatch(REPLICA_DELETES.asPredicate()), 5000);
+            }
         }
         long endMs = schedule.sealAll();
         List<String> beforeTheAudit = List.copyOf(steps);

@@ -167,7 +167,7 @@ public enum PlantedBug {
                                 : request));
     }
 
-    private static DeltaBatch doubled(DeltaBatch batch) {
+    static DeltaBatch doubled(DeltaBatch batch) {
         ByteWriter rows = new ByteWriter(batch.rows().length);
         for (DeltaRows row = new DeltaRows(batch.rows()); row.next(); ) {
             int times = row.kind() == DeltaRows.ON_TIME || row.kind() == DeltaRows.LATE ? 2 : 1;

@@ -243,6 +243,8 @@ class SpreadingStateTest {
         send(schedule);
         trigger.arm(schedule.world());
         schedule.clickAds(16);
+        assertThat(schedule.world().scheduler().runUntil(() -> !wrong.isEmpty(), Inspector.PATIENCE_MS))
+                .isTrue();
         schedule.world().scheduler().runFor(3000);
 
         assertThat(trigger.victim().disk().checkpoint().state())

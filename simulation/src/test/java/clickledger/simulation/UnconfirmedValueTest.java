@@ -21,7 +21,9 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -110,6 +112,38 @@ class UnconfirmedValueTest {
     }
 
     @Test
+    void norIsOneThatOnlyTheReplayGetsWrong() {
+        Deque<Boolean> errs = new ArrayDeque<>();
+        start(
+                real -> real,
+                context -> Interposer.wrap(ReplicaContext.class, context, "save", (right, save) -> {
+                    if (errs.isEmpty() || context.node() != leader.node().id()) {
+                        return onceCaughtUp(context, () -> save.apply(right));
+                    }
+                    return save.apply(
+                            errs.remove()
+                                    ? new Checkpoint(((Checkpoint) right).index(), stale.state(), stale.files())
+                                    : right);
+                }));
+        saveAndClick();
+        holdFollowersBack();
+        errs.addAll(List.of(false, true));
+        long index = inspector.ask(LEDGER, new SaveCheckpoint()).index();
+        assertThat(world.scheduler().runUntil(errs::isEmpty, 60_000))
+                .as("it replays")
+                .isTrue();
+        leader.node().noteWrongState();
+
+        assertThat(storesTheStaleState(index))
+                .as("whether it stores what the replay made")
+                .isFalse();
+        lagging.clear();
+        world.scheduler().runFor(30_000);
+        assertThat(leader.disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+        assertThat(leader.disk().checkpoint().state()).isNotEqualTo(stale.state());
+    }
+
+    @Test
     void aReplicaReplacesAFileOfItsStoredCheckpointOnlyWithTheSameBytes() {
         Map<Integer, FileStore> stores = new HashMap<>();
         start(real -> real, context -> {
@@ -140,18 +174,31 @@ class UnconfirmedValueTest {
 
     private void assertNoWrongCheckpointIsStored(boolean followersLag) {
         start(real -> real, this::withLateCheckpoints);
-        inspector.ask(LEDGER, new SaveCheckpoint());
-        world.scheduler().runFor(5000);
-        stale = leader.disk().checkpoint();
-        click();
-        world.scheduler().runFor(5000);
+        saveAndClick();
         if (followersLag) {
             holdFollowersBack();
         }
         trigger.arm(world);
         long index = inspector.ask(LEDGER, new SaveCheckpoint()).index();
         awaitFault();
-        boolean storesIt = world.scheduler()
+        boolean storesIt = storesTheStaleState(index);
+
+        assertThat(world.group(LEDGER).members()).allMatch(Member::serving);
+        assertThat(storesIt)
+                .as("whether the leader stores its wrong checkpoint")
+                .isFalse();
+    }
+
+    private void saveAndClick() {
+        inspector.ask(LEDGER, new SaveCheckpoint());
+        world.scheduler().runFor(5000);
+        stale = leader.disk().checkpoint();
+        click();
+        world.scheduler().runFor(5000);
+    }
+
+    private boolean storesTheStaleState(long index) {
+        return world.scheduler()
                 .runUntil(
                         () -> {
                             Checkpoint stored = leader.disk().checkpoint();
@@ -160,11 +207,6 @@ class UnconfirmedValueTest {
                                     && Arrays.equals(stored.state(), stale.state());
                         },
                         30_000);
-
-        assertThat(world.group(LEDGER).members()).allMatch(Member::serving);
-        assertThat(storesIt)
-                .as("whether the leader stores its wrong checkpoint")
-                .isFalse();
     }
 
     private void start(UnaryOperator<Replica.Factory> fault, UnaryOperator<ReplicaContext> late) {

@@ -27,6 +27,9 @@ public interface ComparedReplica {
     /** Reads a file of the stored checkpoint. It gives nothing if there is no such file, or it is damaged. */
     CompletableFuture<OptionalLong> secondChecksum(String file);
 
+    /** Whether the file or other part of this name came from another replica. */
+    boolean hasCopied(String name);
+
     /** A checkpoint may have been confirmed. It comes after each answer, and every few seconds. */
     void compared();
 

@@ -6,8 +6,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -31,16 +31,17 @@ public record Confirmation(Shards shards, ShardId shard, Quorum quorum) {
                         && ofBytes.stream().allMatch(name -> isUndisputed(name, answers)));
     }
 
-    private record Answer(int node, Map<String, Long> values) {}
+    private record Answer(int node, ReadDigests.Values values) {}
 
     private CompletableFuture<Answer> ask(int node, ReadDigests read) {
         return shards.callReplica(node, shard, read, TIMEOUT_MS)
-                .handle((answer, failure) -> new Answer(node, failure == null ? answer.byName() : Map.of()));
+                .handle((answer, failure) ->
+                        new Answer(node, failure == null ? answer : new ReadDigests.Values(new TreeMap<>())));
     }
 
     private boolean isMade(StateDigest digest, int source, List<Answer> answers) {
         List<Integer> makers = answers.stream()
-                .filter(answer -> Objects.equals(answer.values().get(digest.name()), digest.value()))
+                .filter(answer -> Objects.equals(answer.values().byName().get(digest.name()), digest.value()))
                 .map(Answer::node)
                 .toList();
         return makers.contains(source) && quorum.isReachedBy(makers);
@@ -48,8 +49,9 @@ public record Confirmation(Shards shards, ShardId shard, Quorum quorum) {
 
     private static boolean isUndisputed(String name, List<Answer> answers) {
         return answers.stream()
-                        .map(answer -> answer.values().get(name))
+                        .map(answer -> answer.values().voteOn(name))
                         .filter(Objects::nonNull)
+                        .map(Vote::value)
                         .distinct()
                         .count()
                 <= 1;

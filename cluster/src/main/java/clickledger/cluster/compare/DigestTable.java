@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The digests that one run of a replica has made, and what the others have said of them. It has no clock, thread or network.
  *
  * <p>A digest is confirmed once a quorum has made the same, and disputed while it is not and somebody has made another. The
- * verified index is that of the last entry up to which each output is confirmed, or has all the answers that it can get.
+ * verified index is that of the last entry up to which each output is confirmed, or a quorum has made it or a later checkpoint.
  */
 final class DigestTable {
     /** Of each kind: half an hour of outputs, and the parts of many checkpoints. */
@@ -34,9 +34,17 @@ final class DigestTable {
     record Dispute(StateDigest digest, List<Integer> opponents, long sinceMs, boolean outvoted) {}
 
     /** A vote stands while its replica replays and knows nothing of the digest. {@code forgotMs} says since when that is so. */
-    private record Tally(long madeMs, Map<Integer, Long> votes, Set<Integer> abstainers, Map<Integer, Long> forgotMs) {
+    private record Tally(long madeMs, Map<Integer, Vote> votes, Set<Integer> abstainers, Map<Integer, Long> forgotMs) {
         boolean hasHeard(int node) {
             return votes.containsKey(node) || abstainers.contains(node);
+        }
+
+        Set<Integer> contentWith(long value) {
+            Set<Integer> nodes = new HashSet<>(abstainers);
+            votes.entrySet().stream()
+                    .filter(vote -> vote.getValue().value() == value)
+                    .forEach(vote -> nodes.add(vote.getKey()));
+            return nodes;
         }
     }
 
@@ -85,8 +93,8 @@ final class DigestTable {
         withdrawn.remove(digest);
         if (!digest.equals(earlier)) {
             close(earlier);
-            Tally tally =
-                    new Tally(nowMs, new TreeMap<>(Map.of(self, digest.value())), new HashSet<>(), new TreeMap<>());
+            Vote own = new Vote(digest.value(), Vote.Origin.MADE);
+            Tally tally = new Tally(nowMs, new TreeMap<>(Map.of(self, own)), new HashSet<>(), new TreeMap<>());
             unconfirmed.put(digest, tally);
             judge(digest, tally, quorum, nowMs);
         }
@@ -99,19 +107,21 @@ final class DigestTable {
         }
     }
 
+    /** The node may be its own, to tell how it came by its digests. */
     void count(int node, List<StateDigest> asked, ReadDigests.Values answer, Quorum quorum, long nowMs) {
         for (StateDigest digest : asked) {
             Tally tally = unconfirmed.get(digest);
             if (tally == null) {
                 continue;
             }
-            Long value = answer.byName().get(digest.name());
-            if (value == null && tally.votes().containsKey(node)) {
+            Vote vote = answer.voteOn(digest.name());
+            if (vote == null && tally.votes().containsKey(node)) {
                 tally.forgotMs().putIfAbsent(node, nowMs);
             }
-            if (value != null) {
-                tally.votes().put(node, value);
+            if (vote != null) {
+                tally.votes().put(node, vote);
                 tally.forgotMs().remove(node);
+                tally.abstainers().remove(node);
                 judge(digest, tally, quorum, nowMs);
             } else if (hasPassed(answer.passedIndex(), digest, nowMs - tally.madeMs())) {
                 tally.abstainers().add(node);
@@ -132,12 +142,16 @@ final class DigestTable {
         }
     }
 
-    /** Also moves it over outputs on which none of these nodes has more to say. */
-    void verify(long index, Collection<Integer> serving) {
+    /** Also moves it over outputs that a quorum, and each serving node, has either made alike or left behind. */
+    void verify(long index, Collection<Integer> serving, Quorum quorum) {
         while (!isVerified(index)) {
-            Tally tally = unconfirmed.get(unverified.element().digest());
-            if (tally != null && !serving.stream().allMatch(tally::hasHeard)) {
-                return;
+            StateDigest output = unverified.element().digest();
+            Tally tally = unconfirmed.get(output);
+            if (tally != null) {
+                Set<Integer> content = tally.contentWith(output.value());
+                if (!content.containsAll(serving) || !quorum.isReachedBy(content)) {
+                    return;
+                }
             }
             passOutput();
         }
@@ -213,9 +227,9 @@ final class DigestTable {
     }
 
     private void judge(StateDigest digest, Tally tally, Quorum quorum, long nowMs) {
-        Optional<Long> right = quorum.decide(tally.votes());
+        Optional<Long> right = Vote.decide(tally.votes(), quorum);
         List<Integer> opponents = tally.votes().entrySet().stream()
-                .filter(vote -> vote.getValue() != digest.value())
+                .filter(vote -> vote.getValue().value() != digest.value())
                 .map(Map.Entry::getKey)
                 .toList();
         if (right.equals(Optional.of(digest.value()))) {

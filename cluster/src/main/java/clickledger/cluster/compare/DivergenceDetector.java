@@ -8,14 +8,15 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,9 @@ public final class DivergenceDetector {
 
     /** The stored checkpoint's digests, which no replay makes again. A replay does undo another digest of such a name. */
     private Set<StateDigest> stored = Set.of();
+
+    /** The parts of the checkpoint from which this run started. All that it makes rests on them. */
+    private List<StateDigest> inputs = List.of();
 
     /** The replica must have applied nothing since its checkpoint. */
     public DivergenceDetector(ComparedReplica replica, NodeLoop loop, Shards shards, Replays replays) {
@@ -127,6 +131,12 @@ public final class DivergenceDetector {
         return waiter;
     }
 
+    public void startsFrom(List<StateDigest> checkpoint) {
+        inputs = checkpoint.stream().filter(DivergenceDetector::canBeCopied).toList();
+        stored(checkpoint);
+        report(checkpoint);
+    }
+
     /** These are the digests of the checkpoint from which the next run may start. */
     public void stored(List<StateDigest> checkpoint) {
         stored = Set.copyOf(checkpoint);
@@ -137,14 +147,15 @@ public final class DivergenceDetector {
         stateOf(checkpoint).forEach(table::withdraw);
     }
 
-    /** Whether a quorum has the checkpoint's state, or it comes from a {@link #replayAlone replay}. */
+    /** Whether a quorum has the checkpoint's state, or a {@link #replayAlone replay} has made it alike. */
     public boolean isMadeTwice(long index, List<StateDigest> checkpoint) {
-        return stateOf(checkpoint).allMatch(table::isConfirmed) || replays.hasRemade(index);
+        return stateOf(checkpoint).allMatch(table::isConfirmed)
+                || checkpoint.stream().allMatch(digest -> isMadeTwice(index, digest));
     }
 
     /** Likewise for one part of the checkpoint. */
     public boolean isMadeTwice(long index, StateDigest part) {
-        return table.isConfirmed(part) || stored.contains(part) || replays.hasRemade(index);
+        return table.isConfirmed(part) || stored.contains(part) || replays.hasRemade(index, part);
     }
 
     /** Whether this run has since made one of its digests otherwise. Only the later one is compared. */
@@ -168,13 +179,13 @@ public final class DivergenceDetector {
 
     /** Ends the run, so that the next makes a second time what nobody has confirmed. */
     public void replayAlone() {
-        replays.alone(table.open(), replica.appliedIndex());
+        replays.alone(table.open().stream().filter(digest -> !isStored(digest)).toList(), replica.appliedIndex());
         replica.replay();
     }
 
     /** It confirms no state while it reads a file that it is asked about, or a checkpoint would be stored before its objection. */
     public ReadDigests.Values answer(ReadDigests read) {
-        SortedMap<String, Long> values = new TreeMap<>();
+        Map<String, Vote> votes = new HashMap<>();
         boolean isReading = false;
         for (String name : read.names()) {
             Optional<StateDigest> file = fileBytes.fileBehind(name);
@@ -182,16 +193,43 @@ public final class DivergenceDetector {
                 CompletableFuture<OptionalLong> checksum =
                         replica.secondChecksum(file.get().name());
                 isReading |= !checksum.isDone();
-                checksum.getNow(OptionalLong.empty()).ifPresent(value -> values.put(name, value));
+                Vote.Origin origin = replica.hasCopied(file.get().name()) ? Vote.Origin.COPIED : Vote.Origin.MADE;
+                checksum.getNow(OptionalLong.empty()).ifPresent(value -> votes.put(name, new Vote(value, origin)));
             }
         }
         for (String name : read.names()) {
             StateDigest digest = table.named(name);
             if (digest != null && !(isReading && digest.subject() instanceof StateDigest.State)) {
-                values.put(name, digest.value());
+                votes.put(name, new Vote(digest.value(), originOf(digest)));
             }
         }
-        return ReadDigests.Values.of(values, table.passedIndex());
+        return ReadDigests.Values.ofVotes(votes, table.passedIndex());
+    }
+
+    /** A copy of what a quorum has made is as good as its own. */
+    private Vote.Origin originOf(StateDigest digest) {
+        if (!canBeCopied(digest)) {
+            return Vote.Origin.MADE;
+        }
+        if (replica.hasCopied(digest.name()) && !table.isConfirmed(digest)) {
+            return Vote.Origin.COPIED;
+        }
+        return replays.hasMadeBefore(digest) && inputs.stream().allMatch(table::isConfirmed)
+                ? Vote.Origin.MADE_TWICE
+                : Vote.Origin.MADE;
+    }
+
+    /** Its own votes first, since the decision depends on how it came by them. */
+    private void count(int node, List<StateDigest> digests, ReadDigests.Values answer) {
+        List<StateDigest> parts =
+                digests.stream().filter(DivergenceDetector::canBeCopied).toList();
+        table.count(replica.node(), parts, answer(ReadDigests.of(parts)), replica.quorum(), loop.elapsedMs());
+        table.count(node, digests, answer, replica.quorum(), loop.elapsedMs());
+    }
+
+    /** Nothing else can spread before it has been made twice: an output is never copied, and a state is not stored until then. */
+    private static boolean canBeCopied(StateDigest digest) {
+        return digest.subject() instanceof StateDigest.Part || digest.subject() instanceof StateDigest.FileBytes;
     }
 
     private void add(StateDigest digest) {
@@ -257,7 +295,7 @@ public final class DivergenceDetector {
             if (awaitsReplay()) {
                 table.verifyConfirmed(index);
             } else {
-                table.verify(index, serving());
+                table.verify(index, serving(), replica.quorum());
             }
             if (!table.isVerified(index)) {
                 return;
@@ -344,8 +382,7 @@ public final class DivergenceDetector {
         }
 
         void ask(List<Integer> nodes, List<StateDigest> digests) {
-            ReadDigests read =
-                    new ReadDigests(digests.stream().map(StateDigest::name).toList());
+            ReadDigests read = ReadDigests.of(digests);
             for (int node : nodes) {
                 if (node == replica.node() || digests.isEmpty() || !beingAsked.add(node)) {
                     continue;
@@ -354,7 +391,7 @@ public final class DivergenceDetector {
                         loop.adopt(shards.callReplica(node, replica.shard(), read, timeoutMs)), (answer, failure) -> {
                             beingAsked.remove(node);
                             if (failure == null && !replica.hasEnded()) {
-                                table.count(node, digests, answer, replica.quorum(), loop.elapsedMs());
+                                count(node, digests, answer);
                                 conclude();
                             }
                         });

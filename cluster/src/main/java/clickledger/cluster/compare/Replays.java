@@ -23,6 +23,9 @@ public final class Replays {
     /** By name, its digests that no quorum decided on, until the replay shows whether they were wrong. */
     private Map<String, StateDigest> doubted = Map.of();
 
+    /** What its last two runs that ended in a replay had made, and no quorum had confirmed. The later comes last. */
+    private List<Map<String, StateDigest>> earlierRuns = List.of();
+
     private String whoDiffers = "";
 
     /** The last entry that it had applied when it last replayed for lack of a second replica. */
@@ -56,8 +59,14 @@ public final class Replays {
         doubt(digests, "what it made of the same log again");
     }
 
-    boolean hasRemade(long index) {
-        return index <= remadeThrough;
+    /** A replay may err too, so it proves nothing where it differs from the runs before. A further one then decides. */
+    boolean hasRemade(long index, StateDigest digest) {
+        return index <= remadeThrough
+                && (hasMadeBefore(digest) || earlierRuns.stream().noneMatch(run -> run.containsKey(digest.name())));
+    }
+
+    boolean hasMadeBefore(StateDigest digest) {
+        return earlierRuns.stream().anyMatch(run -> digest.equals(run.get(digest.name())));
     }
 
     void made(StateDigest digest) {
@@ -69,6 +78,7 @@ public final class Replays {
 
     private void doubt(List<StateDigest> digests, String whose) {
         doubted = digests.stream().collect(Collectors.toMap(StateDigest::name, digest -> digest));
+        earlierRuns = earlierRuns.isEmpty() ? List.of(doubted) : List.of(earlierRuns.getLast(), doubted);
         whoDiffers = whose;
     }
 

@@ -9,6 +9,7 @@ import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -158,7 +159,19 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
     CompletableFuture<Boolean> ifRoomToReplace(FileRef file, Supplier<CompletableFuture<Boolean>> copy) {
         return services.loop()
                 .blocking(() -> services.space().canSpare(file.sizeBytes()) || !folder.isAway(file))
-                .thenCompose(hasRoom -> hasRoom ? copy.get() : CompletableFuture.completedFuture(false));
+                .thenCompose(hasRoom -> hasRoom
+                        ? noteCopied(() -> List.of(file.name())).thenCompose(_ -> copy.get())
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    /** So that these cast no vote. Archive files need no note, since their listings are logged. {@code names} may block. */
+    public CompletableFuture<Done> noteCopied(Supplier<List<String>> names) {
+        return services.peers().directory().allows(FormatGate.COPIES_ARE_NOTED)
+                ? services.loop()
+                        .blocking(() -> folder.noteCopied(names.get().stream()
+                                .filter(name -> !name.endsWith(FileStore.ARCHIVE_SUFFIX))
+                                .toList()))
+                : Steps.done();
     }
 
     /** The checkpoints of the replicas in reach. */

@@ -14,8 +14,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +31,14 @@ public final class ShardFolder {
 
     private static final String OWN_CHECKPOINT = "own.checkpoint";
 
+    /** More than a checkpoint has parts that are compared. */
+    private static final int MAX_COPIED = 4096;
+
     private final Disk disk;
     private final ShardId shard;
     private volatile @Nullable StoredCheckpoint checkpoint;
     private volatile @Nullable Outvoted outvoted;
+    private volatile SequencedSet<String> copied = new LinkedHashSet<>();
     private volatile boolean damaged;
 
     public ShardFolder(Disk disk, ShardId shard) {
@@ -84,6 +91,7 @@ public final class ShardFolder {
             StoredCheckpoint found = usable().orElse(null);
             // First, since other threads offer the checkpoint as soon as it is set.
             outvoted = noteAgainst(found);
+            copied = new LinkedHashSet<>(readCopied(found));
             checkpoint = found;
         } catch (DamagedFileException | UnreadableException e) {
             damaged = true;
@@ -119,6 +127,41 @@ public final class ShardFolder {
 
     private String outvotedPath() {
         return shard + "/outvoted";
+    }
+
+    /** Whether the file or other part of this name came from another replica. It doesn't wait. */
+    public boolean hasCopied(String name) {
+        return copied.contains(name);
+    }
+
+    /** Before they become part of its checkpoint. */
+    public synchronized Done noteCopied(List<String> names) throws IOException {
+        if (!copied.containsAll(names)) {
+            List<String> latest = Stream.concat(names.stream(), copied.stream())
+                    .distinct()
+                    .limit(MAX_COPIED)
+                    .toList();
+            SmallFile.write(disk, copiedPath(), FORMAT, new Copied(latest));
+            copied = new LinkedHashSet<>(latest);
+        }
+        return Done.DONE;
+    }
+
+    /** With a damaged note, any of its files may be a copy. */
+    private List<String> readCopied(@Nullable StoredCheckpoint own) throws IOException {
+        try {
+            return SmallFile.read(disk, copiedPath(), FORMAT, Copied.class)
+                    .map(Copied::names)
+                    .orElse(List.of());
+        } catch (DamagedFileException _) {
+            return own == null
+                    ? List.of()
+                    : own.files().stream().map(FileRef::name).toList();
+        }
+    }
+
+    private String copiedPath() {
+        return shard + "/copied";
     }
 
     /** Whether the last {@link #load} met a damaged checkpoint. It doesn't wait. */
@@ -363,6 +406,8 @@ public final class ShardFolder {
         disk.delete(shard + "/copying");
         disk.delete(displaced());
         disk.delete(outvotedPath());
+        disk.delete(copiedPath());
+        copied = new LinkedHashSet<>();
         disk.delete(shard + "/scrubbed");
         new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));

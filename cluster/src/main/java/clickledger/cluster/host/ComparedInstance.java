@@ -49,6 +49,11 @@ record ComparedInstance(ReplicaInstance run, ShardId shard, int node) implements
     }
 
     @Override
+    public boolean hasCopied(String name) {
+        return run.folder.hasCopied(name);
+    }
+
+    @Override
     public void compared() {
         run.checkpoints.storeIfDue();
     }

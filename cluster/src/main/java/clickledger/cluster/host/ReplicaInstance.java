@@ -114,10 +114,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
             try {
                 if (start != null) {
                     List<StateDigest> digests = factory.digests(shard, start.checkpoint());
-                    services.loop().execute(() -> {
-                        detector.stored(digests);
-                        detector.report(digests);
-                    });
+                    services.loop().execute(() -> detector.startsFrom(digests));
                 }
                 replica = onlyStores
                         ? openStoring(factory, context, Objects.requireNonNull(start))

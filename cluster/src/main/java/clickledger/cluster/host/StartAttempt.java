@@ -24,6 +24,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.StateDigest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,7 @@ final class StartAttempt {
         boolean dropsNothing =
                 !isOfOtherHistory && member.log().has(next.index(), next.base().term());
         return (dropsNothing ? Steps.done() : keepWhatIsNotIn(next))
+                .thenCompose(_ -> copier.noteCopied(() -> partsOf(next)))
                 .thenCompose(_ -> loop.blocking(() -> {
                     folder.writeCheckpoint(next);
                     return Done.DONE;
@@ -177,6 +179,16 @@ final class StartAttempt {
                             next.index(),
                             taken.node());
                 });
+    }
+
+    /** None of one that it can't decode, which it won't start from. */
+    private List<String> partsOf(StoredCheckpoint checkpoint) {
+        return decodes(checkpoint)
+                ? factory.digests(member.shard(), checkpoint.checkpoint()).stream()
+                        .filter(digest -> digest.subject() instanceof StateDigest.Part)
+                        .map(StateDigest::name)
+                        .toList()
+                : List.of();
     }
 
     private CompletableFuture<Done> keepWhatIsNotIn(@Nullable StoredCheckpoint next) {

@@ -47,6 +47,29 @@ class DigestTableTest {
     }
 
     @Test
+    void anOutputOfAReplicaThatServesAloneWaitsForASecond() {
+        own.add(output(1, 7), THREE, 0);
+        assertThat(verifies(1, 0)).isFalse();
+
+        DigestTable returning = new DigestTable(2, 0);
+        returning.add(output(1, 7), THREE, 0);
+        ask(own, 2, returning, THREE, 3_600_000);
+        assertThat(verifies(1, 0)).isTrue();
+    }
+
+    @Test
+    void anOutputThatAServingReplicaContradictsWaitsThoughTheThirdHasStartedPastIt() {
+        own.add(output(1, 7), THREE, 0);
+        DigestTable opponent = new DigestTable(1, 0);
+        opponent.add(output(1, 8), THREE, 0);
+
+        ask(own, 1, opponent, THREE, 0);
+        assertThat(verifies(1, 0, 1)).isFalse();
+        ask(own, 2, new DigestTable(2, 1), THREE, 0);
+        assertThat(verifies(1, 0, 1, 2)).isFalse();
+    }
+
+    @Test
     void norForLongForOneThatDoesNotSayWhereItStarted() {
         own.add(output(1, 7), THREE, 0);
         ReadDigests.Values nothing = new ReadDigests.Values(new TreeMap<>());
@@ -141,7 +164,7 @@ class DigestTableTest {
                 ask(table, other, tables.get(other), quorum, 0);
                 // As in the detector, a dispute waits for a quorum.
                 if (table.disputes().isEmpty()) {
-                    table.verify(applied[node], nodes);
+                    table.verify(applied[node], nodes, quorum);
                 }
                 table.verifyConfirmed(applied[node]);
             }
@@ -163,7 +186,7 @@ class DigestTableTest {
     }
 
     private boolean verifies(long index, Integer... serving) {
-        own.verify(index, List.of(serving));
+        own.verify(index, List.of(serving), THREE);
         return own.isVerified(index);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.io.FileRef;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -101,8 +102,26 @@ class ShardFolderTest {
 
     @Test
     void aNoteIsDeletedWithItsFolder() throws IOException {
-        outvotedAt(7).delete();
+        ShardFolder folder = outvotedAt(7);
+        folder.noteCopied(List.of("a"));
+        folder.delete();
         assertThat(disk.paths(".*")).isEmpty();
+    }
+
+    @Test
+    void whatWasCopiedIsKnownAfterAStartAndAnyFileMayBeIfTheNoteIsDamaged() throws IOException {
+        ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
+        folder.noteCopied(List.of("a"));
+        folder.noteCopied(List.of("b"));
+        folder.writeCheckpoint(
+                new StoredCheckpoint(checkpointAt(7).base(), new byte[0], List.of(new FileRef("c", 0, 0))));
+        ShardFolder started = new ShardFolder(disk, ShardId.CONTROL);
+
+        started.load();
+        assertThat(List.of("a", "b", "c")).filteredOn(started::hasCopied).containsExactly("a", "b");
+        disk.flipBit(ShardId.CONTROL + "/copied");
+        started.load();
+        assertThat(started.hasCopied("c")).isTrue();
     }
 
     private ShardFolder outvotedAt(long checkpointIndex) throws IOException {

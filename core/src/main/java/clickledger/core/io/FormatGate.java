@@ -102,6 +102,8 @@ public enum FormatGate {
     SOURCES(3),
     /** A recount borrows an index that it can't make, and a second opinion says that it must not. */
     BORROWED_INDEXES(4),
+    /** A replica notes in its folder which files it has from others. */
+    COPIES_ARE_NOTED(4),
 
     // Files, backups and tokens
     /** Old files may leave the replicas for two buckets. */
