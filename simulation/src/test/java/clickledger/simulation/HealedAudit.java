@@ -32,7 +32,7 @@ record HealedAudit(World world) {
 
     /** A recount that doesn't lead to the seal leaves carried files, as docs/internals/sealing.md says. */
     private static final String OF_A_REPLICA =
-            OF_ANY_MEMBER + "|checkpoint|scrubbed|parent/[^/]+|files/attempts_carried-.*";
+            OF_ANY_MEMBER + "|checkpoint|copied|scrubbed|parent/[^/]+|files/attempts_carried-.*";
 
     void run() {
         // It has passed the SetAsideAudit, and the archive has all that was confirmed.
