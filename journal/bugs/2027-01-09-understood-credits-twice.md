@@ -1,0 +1,16 @@
+# After *Understood*, the console entered an unanswered credit twice (open)
+
+**Found by** the independent check of users' tools, made by a model, in Chromium behind haproxy.
+
+**The promise.** `console.md`: of an entry and its repeat "only one of the two is stored". The page itself says "Enter it again; it counts once".
+
+**How it showed.** A node was paused as a credit of 80 USD reached it. After a reload, another node's page said that the entry "is not stored so far. Enter it again; it counts once",
+beside a button *Understood*. That was pressed, and the credit was entered again, with no warning in the confirmation. When the node went on, it stored the first, so the advertiser had 160 USD.
+It showed in two runs of two. Without the press, one credit was stored.
+
+**Cause.** [The fix for stale words](2027-01-09-console-misleads-after-a-lost-answer.md) gave both notices of `lostAnswerNotice` in `credit-entry.js` one button, whose `markSeen` forgets the id.
+That is right for an entry that is stored. For one that still may be, the id is all that keeps the repeat from counting.
+
+**A fix to try.** Keep the id of an entry that is not stored until its repeat has an outcome, and let the button only hide the words.
+
+**Test.** None yet. The script is `known-issues/operator/understood_credits_twice.py` in the system tests' resources.
