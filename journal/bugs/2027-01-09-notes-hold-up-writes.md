@@ -1,0 +1,26 @@
+# Verdicts with many notes made all large writes late, and their repeats were never confirmed (open)
+
+**Found by** the independent check of the closing run and the newest fixes, made by a model.
+
+**The promises.** `api.md`: every write but a backfill is answered within 5 s of its last byte, and a verdict's notes pass. One token's requests don't hold up another's.
+
+**How it showed.** A node had four processors and the default heap, on a busy machine. Eight senders each posted 10,000 voids with 40 scores, and repeated them a second after each `retry`. Another token sent 5,000 clicks at a time.
+
+| | slowest answer to voids | to the other token's clicks | senders never confirmed in 40 s |
+|---|---|---|---|
+| 0594ce58, two runs | 16.8 s and 26.0 s, as 503 | 16.5 s and 25.8 s, as 503 | 6 and 8 |
+| The same scores nested in one field | 1.2 s | 0.4 s | 0 |
+| 0.4.0 | 16.4 s, as 200 | 16.0 s, as 200 | 0 |
+
+With 60 scores, three nodes and eight processors, 32 such requests took up to 46 s. Others were late too: 200 requests of 350 voids took up to 8.9 s, and 32 of 10,000 credits up to 5.7 s.
+
+**Cause.** Three things meet.
+
+- `VerdictReader.addUnknown` and `CreditReader` call `StrayField.of` for each unknown field of each item. It runs up to ten regular expressions, about 5 µs a name, and remembers nothing.
+- Bodies over 512 KiB wait in one queue for `HttpServer`'s one to six threads, whoever sent them. Smaller ones are read on the network threads.
+- The deadline counts from the last byte, but its timer is set only after parsing. A request whose time ran out in the queue is still parsed and sent, and is then at once answered `unknown`.
+  Its sender repeats it, so the queue never drains. That part is new since 0ee3d6df.
+
+**A fix to try.** Judge each name once for a request. Set the timer as a body joins the queue, and answer one that has waited too long with 429, unparsed.
+
+**Test.** None yet. The script is `known-issues/operator/notes_hold_up_writes.py` in the system tests' resources.
