@@ -128,6 +128,19 @@ The p99 of reads was higher in every run of the fix than in any of the parent, w
 The fixes take 5% more disk. Their other medians, among them 14.97 µs against 14.45 and a p99 of 13.19 ms against 13.53, lie within the ranges of 0.4.0.
 The last pair, in which the cores waited 2.4 s and 1.6 s for the host's, widens those ranges. The fixes took 3 to 10% more CPU in each pair, so a cost of that size is not ruled out.
 
+## One deadline for a write: 0ee3d6df and a1aa0932 against their parent, 9304a5d8
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 30668 | 13.96 | 6.06 | 13.65 | 20.82 | 9.76 |
+| fixes | 21856 | 12.95 | 5.81 | 12.36 | 17.50 | 9.70 |
+| parent | 17865 | 13.25 | 5.83 | 12.92 | 18.40 | 10.90 |
+| fixes | 8320 | 14.26 | 5.98 | 12.72 | 17.95 | 7.90 |
+| parent | 27127 | 14.99 | 6.29 | 13.18 | 18.48 | 8.91 |
+| fixes | 22852 | 14.50 | 6.04 | 12.88 | 16.75 | 9.37 |
+
+The fixes' median CPU, 14.26 µs, lies within the parent's range, and no p99 is higher, so no cost is shown.
+
 ## Not timed
 
 A comparison takes about eight minutes, and time ran out before these:
