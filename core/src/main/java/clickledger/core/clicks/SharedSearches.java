@@ -62,7 +62,7 @@ final class SharedSearches<T, A> {
 
     /** Makes a question whose answer can be gone on from, so that it may take any time. */
     interface Sequel<T, A> {
-        /** @param earlier the answer to the sequel before, if there was one */
+        /** It is given the answer to the sequel before, if there was one. */
         Question<T> of(Question<T> question, @Nullable Answer<A> earlier);
     }
 
