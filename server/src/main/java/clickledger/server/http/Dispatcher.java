@@ -6,8 +6,10 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,8 +46,13 @@ final class Dispatcher {
     private final MemoryBudget bodies;
     private final MemoryBudget reads;
     private final AnswerBudget answers;
-    /** Apart, so that callers with no token take nothing from those with one. */
-    private final AnswerBudget openAnswers;
+    /**
+     * One for each route that needs no token, by its path. Answers can outgrow their room, so in a shared budget a flood of one
+     * route would fail the check of readiness, or the reads of tokens.
+     */
+    private final Map<String, AnswerBudget> openAnswers = new ConcurrentHashMap<>();
+
+    private final long openAnswerBytes;
 
     private volatile @Nullable String refusal;
 
@@ -58,7 +65,7 @@ final class Dispatcher {
         bodies = new MemoryBudget(limits.bodyBytes(), 4);
         reads = new MemoryBudget(limits.answerBytes() / 2, 1);
         answers = new AnswerBudget(limits.answerBytes());
-        openAnswers = new AnswerBudget(limits.answerBytes() / 4);
+        openAnswerBytes = limits.answerBytes() / 8;
     }
 
     void refuseAll(String why) {
@@ -66,7 +73,12 @@ final class Dispatcher {
     }
 
     long heldBytes() {
-        return bodies.usedBytes() + reads.usedBytes() + answers.usedBytes() + openAnswers.usedBytes();
+        return bodies.usedBytes()
+                + reads.usedBytes()
+                + answers.usedBytes()
+                + openAnswers.values().stream()
+                        .mapToLong(AnswerBudget::usedBytes)
+                        .sum();
     }
 
     /** An exchange that is ready for its body, or already answered with a refusal. */
@@ -225,9 +237,9 @@ final class Dispatcher {
             call.requireToken();
             return route.handler().handle(call);
         }
-        // Each open route has a share of its own, so that a flood of one leaves the readiness check alone.
         AnswerBudget.Room room = exchange.caller == null
-                ? openAnswers.new Room(route.path(), route.answerBytes(call))
+                ? openAnswers.computeIfAbsent(route.path(), _ -> new AnswerBudget(openAnswerBytes))
+                .new Room(route.path(), route.answerBytes(call))
                 : answers.new Room(exchange.caller.name(), route.answerBytes(call));
         exchange.room = room;
         CompletableFuture<Done> reserved = room.reserve();

@@ -48,6 +48,12 @@ class FairShareTest {
                             }),
                             Route.get("/script", "A file").open().to(String.class, _ -> openPage()),
                             Route.get("/style", "A file").open().to(String.class, _ -> openPage()),
+                            Route.get("/late", "A file that is not made at once")
+                                    .open()
+                                    .to(String.class, call -> {
+                                        slowCalls.add(call);
+                                        return slowReply;
+                                    }),
                             Route.get("/slow", "An explanation").costly().to(String.class, call -> {
                                 slowCalls.add(call);
                                 return slowReply;
@@ -84,6 +90,19 @@ class FairShareTest {
         }
 
         await().until(() -> slowCalls.size() == 5);
+    }
+
+    @Test
+    void unreadAnswersThatOutgrowTheirRoomFailNoCheckOfReadiness() throws IOException {
+        for (int i = 0; i < 10; i++) {
+            connect().send("GET /late HTTP/1.1\r\n\r\n");
+        }
+        await().until(() -> slowCalls.size() == 10);
+        slowReply.complete(Reply.of(200, Json.CONTENT_TYPE, new byte[5 * FULL_PAGE_BYTES]));
+        await().until(() -> server.heldBytes() > LIMITS.answerBytes());
+
+        assertThat(connect().send("GET /ready HTTP/1.1\r\n\r\n").read().status())
+                .isEqualTo(200);
     }
 
     @ParameterizedTest
