@@ -15,6 +15,6 @@ The feed marks the end of its slice. Spend marks the last publish in the totals,
 **Cost.** A page reads one or two records of publishes. The digest has 21 bits, so one lost history in two million goes unnoticed by a cursor. At 512 ledger shards a cursor grows from under 4,000 or 5,000 characters
 to under 6,500, within the request line's 8 KiB. Marks wait for `upgrade finish`, since 0.4.0 refuses them.
 
-**What is left.** A cursor with no mark is believed once, as before. The cursors of top ads and of ads by step name a publish too, and have no mark. They live for one listing, which would have to span the loss and as many new publishes.
+**What is left.** A cursor with no mark is believed once, as before. The cursors of top ads and of ads by step [got marks later](2027-01-09-ads-listed-from-two-histories.md).
 
 **Tests.** `LedgerReplicaTest.cursorsOfAnotherHistoryAreRefusedHoweverFarTheLedgerGets`, and the test after it, which pins the digest. `WideFeedTest` and `SpendRouteTest` carry the marks through the node.

@@ -42,8 +42,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -295,6 +297,10 @@ class LedgerReplicaTest {
                         .windows())
                 .extracting(CountReads.Window::startMs, window -> window.total().clicks())
                 .containsExactly(tuple((first + minutes) * 60_000L, 1L), tuple((first + 2 * minutes) * 60_000L, 2L));
+    }
+
+    private static Delta clickOfAd(long adId) {
+        return new Delta(17, adId, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000);
     }
 
     private static Delta lateClickAt(int minute) {
@@ -610,6 +616,37 @@ class LedgerReplicaTest {
             }
             // The first has the time of the lost one, as it can under a manual clock.
             send(NOON_MS + 1 + publishes, lateClickAt(MINUTE - 5));
+        }
+    }
+
+    @Test
+    void soAreThoseOfTopAds() {
+        requireRefusedAfterALoss(page -> shard.call(new CountReads.ReadTopAds(17, TimeRange.ALL, null, page))
+                .nextCursor());
+    }
+
+    @Test
+    void andThoseOfAdsByStep() {
+        requireRefusedAfterALoss(page -> shard.call(
+                        new CountReads.ReadAdSteps(17, TimeRange.ALL, CountReads.Step.HOUR, null, page, null))
+                .nextCursor());
+    }
+
+    private void requireRefusedAfterALoss(Function<Page, @Nullable String> nextCursor) {
+        send(NOON_MS + 1, clickOfAd(1), clickOfAd(2), clickOfAd(3));
+        Page second = new Page(1, nextCursor.apply(Page.first(1)));
+        send(NOON_MS + 2, CLICK);
+        Page third = new Page(1, nextCursor.apply(second));
+        assertThat(nextCursor.apply(third)).isNull();
+
+        shard = shard(1, true, LedgerLimits.TINY);
+        batches = 0;
+        for (int publishes = 0; publishes < 3; publishes++) {
+            send(NOON_MS + 1 + publishes, clickOfAd(4), clickOfAd(5), clickOfAd(6));
+            for (Page page : List.of(second, third)) {
+                assertThatThrownBy(() -> nextCursor.apply(page))
+                        .hasMessageContaining("history that this ledger has lost");
+            }
         }
     }
 

@@ -137,7 +137,10 @@ class WideRankingTest {
         shard.restart();
         shard.loop().run(0);
         CompletableFuture<?> asked = shard.replica().handle(read);
-        shard.loop().execute(() -> shard.loop().holdQueries(true));
+        // The read first fixes its publish, and then finds the ranking too large to make at once.
+        shard.loop()
+                .execute(() -> shard.loop()
+                        .execute(() -> shard.loop().execute(() -> shard.loop().holdQueries(true))));
         TopAds unfinished = (TopAds) shard.await(asked);
         assertThat(unfinished.isUnfinished()).isTrue();
 

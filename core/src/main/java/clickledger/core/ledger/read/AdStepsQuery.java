@@ -27,12 +27,16 @@ public final class AdStepsQuery {
 
     private AdStepsQuery() {}
 
-    public static AdSteps read(View view, BillingCalendar calendar, ReadAdSteps request) {
-        long[] cursor = CURSORS.decode(request.page());
-        View.Moment moment = CURSORS.fixedMoment(view, request.page(), request.asOfMs());
+    public static AdSteps read(View view, BillingCalendar calendar, ReadAdSteps request, boolean marks) {
+        long[] cursor = CURSORS.decode(request.page(), 1);
+        LedgerCursors.Fixed fixed = CURSORS.fix(
+                view,
+                request.page(),
+                request.asOfMs(),
+                publish -> Selection.of(request.advertiserId(), null, request.range(), publish),
+                marks);
         Steps steps = new Steps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
-        Selection rest = Selection.of(request.advertiserId(), null, request.range(), moment.publish())
-                .from((int) cursor[2]);
+        Selection rest = fixed.selection().from((int) cursor[2]);
         Queue<Unread> unread = new PriorityQueue<>(Comparator.comparingInt(Unread::minute));
         for (SortedRun run : view.runs(rest::mayBeIn)) {
             unread.add(new Unread(run, Math.max(rest.fromMinute(), run.summary().firstMinute())));
@@ -48,13 +52,14 @@ public final class AdStepsQuery {
                     ads.next(); ) {
                 Row ad = ads.sum();
                 if (found.size() == limit) {
-                    String next = CURSORS.encode(moment.publish(), moment.watermarkMs(), minute, ad.adId);
-                    return new AdSteps(moment.watermarkMs(), found, next);
+                    String next = CURSORS.encodeMarked(
+                            fixed.digest(), rest.throughPublish(), fixed.watermarkMs(), minute, ad.adId);
+                    return new AdSteps(fixed.watermarkMs(), found, next);
                 }
                 found.add(new AdStep(startMs, new AdTotal(ad.adId, ad.amounts())));
             }
         }
-        return new AdSteps(moment.watermarkMs(), found, null);
+        return new AdSteps(fixed.watermarkMs(), found, null);
     }
 
     /** The runs that may hold some of the step. Each then waits for the next hour in which it has the advertiser. */

@@ -22,7 +22,6 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -84,8 +83,8 @@ public final class EntryQueries {
         }
         // A digest that could not be checked stays, so that a later page checks it.
         boolean keepsDigest = sliceEnd == cursor[1] && cursor[6] != 0;
-        long digest = keepsDigest
-                ? cursor[6]
+        int digest = keepsDigest
+                ? (int) cursor[6]
                 : marks || cursor[6] != 0 ? view.markOf(sliceEnd).digest() : 0;
         String next = feedCursor(done, sliceEnd, after, digest);
         return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
@@ -97,9 +96,9 @@ public final class EntryQueries {
                 feedCursor(done, done, Place.START, marks ? view.markOf(done).digest() : 0));
     }
 
-    private static String feedCursor(long done, long sliceEnd, Place after, long digest) {
-        long[] numbers = {done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision(), digest};
-        return FEED_CURSORS.encode(digest == 0 ? Arrays.copyOf(numbers, numbers.length - 1) : numbers);
+    private static String feedCursor(long done, long sliceEnd, Place after, int digest) {
+        return FEED_CURSORS.encodeMarked(
+                digest, done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision());
     }
 
     private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {

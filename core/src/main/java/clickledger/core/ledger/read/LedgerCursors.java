@@ -2,8 +2,13 @@ package clickledger.core.ledger.read;
 
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.PublishMark;
+import clickledger.core.ledger.store.Selection;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.replica.Refusal;
 import java.util.Arrays;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cursors of one of the ledger's lists, each a few numbers. */
@@ -29,6 +34,15 @@ final class LedgerCursors {
         return Cursors.encode(list, values);
     }
 
+    /** A digest of 0 is left out, so that earlier releases take the cursor. */
+    String encodeMarked(int digest, long... values) {
+        return encode(
+                digest == 0
+                        ? values
+                        : LongStream.concat(Arrays.stream(values), LongStream.of(digest))
+                                .toArray());
+    }
+
     /** Checks the page, and gives its cursor's numbers. They are all 0 for the first page. */
     long[] decode(Page page) {
         return decode(page, 0);
@@ -50,13 +64,26 @@ final class LedgerCursors {
                 .orElseThrow(this::invalid);
     }
 
-    /** For a list whose cursors begin with the publish and the watermark of its first page. */
-    View.Moment fixedMoment(View view, Page page, @Nullable Long asOfMs) {
-        long[] cursor = decode(page);
-        if (cursor[0] > view.lastPublish()) {
-            throw invalid();
+    /** What all pages of a listing show. */
+    record Fixed(Selection selection, long watermarkMs, int digest) {}
+
+    /**
+     * For a list whose cursors begin with the publish and the watermark of its first page, and may end in that publish's digest.
+     *
+     * @param through what the list shows as of a publish
+     * @param marks whether a cursor may gain a digest
+     */
+    Fixed fix(View view, Page page, @Nullable Long asOfMs, LongFunction<Selection> through, boolean marks) {
+        long[] cursor = decode(page, 1);
+        int digest = (int) cursor[fields];
+        view.require(new PublishMark(cursor[0], digest));
+        View.Moment moment = page.cursor() == null ? view.moment(asOfMs) : new View.Moment(cursor[0], cursor[1]);
+        Selection selection = through.apply(moment.publish());
+        // An empty list has no cursor, and must not wait for a quiet shard's cold disk.
+        if (digest == 0 && marks && view.runs().stream().map(SortedRun::summary).anyMatch(selection::mayBeIn)) {
+            digest = view.markOf(moment.publish()).digest();
         }
-        return page.cursor() == null ? view.moment(asOfMs) : new View.Moment(cursor[0], cursor[1]);
+        return new Fixed(selection, moment.watermarkMs(), digest);
     }
 
     Refusal invalid() {

@@ -9,22 +9,27 @@ import java.util.List;
  * One page of an advertiser's ads by cost. The cursor fixes the publish, so that no ad moves between pages.
  *
  * @param selection what the {@link Ranking} must be made of
+ * @param digest of the selection's last publish, or 0
  */
-public record TopAdsQuery(Selection selection, long watermarkMs, Rank after, int limit) {
+public record TopAdsQuery(Selection selection, long watermarkMs, int digest, Rank after, int limit) {
     private static final LedgerCursors CURSORS = new LedgerCursors("ads", 5, 3);
 
-    /** Whether {@link #of} must search the publishes for an earlier watermark. */
-    public static boolean readsFiles(View view, ReadTopAds request) {
-        return request.page().cursor() == null && request.asOfMs() != null && request.asOfMs() < view.watermarkMs();
-    }
-
-    public static TopAdsQuery of(View view, ReadTopAds request) {
-        long[] cursor = CURSORS.decode(request.page());
-        View.Moment moment = CURSORS.fixedMoment(view, request.page(), request.asOfMs());
-        Selection selection = Selection.of(request.advertiserId(), null, request.range(), moment.publish());
+    /** It may read files. With {@code marks}, its cursors end in the digest. */
+    public static TopAdsQuery of(View view, ReadTopAds request, boolean marks) {
+        long[] cursor = CURSORS.decode(request.page(), 1);
+        LedgerCursors.Fixed fixed = CURSORS.fix(
+                view,
+                request.page(),
+                request.asOfMs(),
+                publish -> Selection.of(request.advertiserId(), null, request.range(), publish),
+                marks);
         Rank after = request.page().cursor() == null ? Rank.TOP : new Rank(cursor[3], cursor[4], cursor[2]);
         return new TopAdsQuery(
-                selection, moment.watermarkMs(), after, request.page().limit());
+                fixed.selection(),
+                fixed.watermarkMs(),
+                fixed.digest(),
+                after,
+                request.page().limit());
     }
 
     /** The answer while the ranking is still being made. */
@@ -33,6 +38,7 @@ public record TopAdsQuery(Selection selection, long watermarkMs, Rank after, int
     }
 
     String cursorAfter(Rank rank) {
-        return CURSORS.encode(selection.throughPublish(), watermarkMs, rank.adId(), rank.costHigh(), rank.costLow());
+        return CURSORS.encodeMarked(
+                digest, selection.throughPublish(), watermarkMs, rank.adId(), rank.costHigh(), rank.costLow());
     }
 }

@@ -64,12 +64,10 @@ final class Rankings {
     }
 
     /** The query names a publish of the view that is shown, so any later view answers it alike. */
-    CompletableFuture<TopAds> read(String caller, RunSet.Lease shown, ReadTopAds request) {
-        if (TopAdsQuery.readsFiles(shown.view(), request)) {
-            return shown.<TopAdsQuery>read(work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request))
-                    .thenComposeAsync(query -> page(caller, query), loop);
-        }
-        return page(caller, TopAdsQuery.of(shown.view(), request));
+    CompletableFuture<TopAds> read(String caller, RunSet.Lease shown, ReadTopAds request, boolean marks) {
+        return shown.<TopAdsQuery>read(
+                        work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request, marks))
+                .thenComposeAsync(query -> page(caller, query), loop);
     }
 
     private CompletableFuture<TopAds> page(String caller, TopAdsQuery query) {

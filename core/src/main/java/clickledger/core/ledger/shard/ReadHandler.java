@@ -71,23 +71,19 @@ final class ReadHandler {
     }
 
     CompletableFuture<?> handle(String caller, Request<?> request) {
+        boolean marks = context.allows(FormatGate.MARKED_CURSORS);
         return switch (request) {
             case CountReads.ReadCounts read -> current().thenCompose(lease -> counts(caller, lease, read));
-            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read));
+            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read, marks));
             case CountReads.ReadAdSteps read ->
-                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read));
+                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read, marks));
             case PeriodReads.TallyPeriod read -> tally(caller, read);
             case PeriodReads.ReadLaterChanges read -> current().thenCompose(lease -> laterChanges(caller, lease, read));
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
-            case EntryReads.ReadFeed read -> {
-                boolean marks = context.allows(FormatGate.MARKED_CURSORS);
-                yield query(caller, view -> EntryQueries.feed(view, read.page(), marks));
-            }
-            case EntryReads.FindFeedStart find -> {
-                boolean marks = context.allows(FormatGate.MARKED_CURSORS);
-                yield query(caller, view -> EntryQueries.feedStart(view, find.sinceMs(), marks));
-            }
+            case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page(), marks));
+            case EntryReads.FindFeedStart find ->
+                query(caller, view -> EntryQueries.feedStart(view, find.sinceMs(), marks));
             case SpendReads.ReadSpend read -> spend(caller, read);
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
             case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));
@@ -177,10 +173,11 @@ final class ReadHandler {
         });
     }
 
-    private CompletableFuture<CountReads.TopAds> topAds(String caller, RunSet.Lease lease, CountReads.ReadTopAds read) {
+    private CompletableFuture<CountReads.TopAds> topAds(
+            String caller, RunSet.Lease lease, CountReads.ReadTopAds read, boolean marks) {
         return recent.of(
                 new Query<>(caller, read),
-                () -> rankings.read(caller, lease, read),
+                () -> rankings.read(caller, lease, read, marks),
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
     }
 
