@@ -11,6 +11,9 @@ With 16 shards of 200,000 long sources each, the read always got 500. So it did 
 Each table is first turned into a compressed working file, since a Parquet reader for each of 512 shards would hold a row group each.
 Before each write the route checks that the disk stays above `disk.reserve` and that the client is still there. It answers 503 without room, and for any I/O error.
 
+**What the fix broke.** At `disk.reserve` even the smallest read got 503, though days still seal there, so that no node might give it. The independent check of disks and backups found that.
+A read of up to 8 MiB, and a 64th of the free space, may now use the reserve. `SourcesRouteTest.aSmallReadIsAnsweredAtTheReserve` failed before. The test of the refusal read an empty table, and now reads a large one.
+
 **Not chosen,** and not built.
 
 - Keeping the query, with a spill by the free space. That ends the full disk, but 16 shards of long sources would still fail for good.

@@ -25,12 +25,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /** A sealed period's sums by source. It adds up the click shards' tables that the seal names. */
 public final class SourcesRoute {
     private static final int MAX_READS = 16;
     private static final int COPIES_TRIED = 3;
+
+    /** A read that writes no more may use the reserve, which is kept so that days can still be billed. */
+    private static final long SMALL_READ_BYTES = 8 << 20;
+
+    /** So all such reads together take at most a quarter of what is free. */
+    private static final int SMALL_READS_IN_FREE_SPACE = 4 * MAX_READS;
 
     private final Semaphore reads = new Semaphore(MAX_READS);
 
@@ -42,7 +49,7 @@ public final class SourcesRoute {
     private final Path scratchParent;
     private final long reserveBytes;
 
-    /** @param reserveBytes the free space that it leaves to the disk */
+    /** @param reserveBytes the free space that large reads leave to the disk */
     public SourcesRoute(NodeServices node, Path scratchParent, long reserveBytes) {
         this.node = node;
         this.seals = new SealCache(node);
@@ -74,9 +81,13 @@ public final class SourcesRoute {
             throw new Refusal(Refusal.Code.OVERLOADED, "too many tables are being exported; ask again soon");
         }
         try (Scratch scratch = new Scratch(scratchParent)) {
+            AtomicLong writtenBytes = new AtomicLong();
             LongConsumer beforeWriting = bytes -> {
                 call.requireWanted();
-                if (scratch.freeBytes() - bytes < reserveBytes) {
+                long freeBytes = scratch.freeBytes();
+                boolean isSmall = writtenBytes.addAndGet(bytes)
+                        <= Math.min(SMALL_READ_BYTES, freeBytes / SMALL_READS_IN_FREE_SPACE);
+                if (!isSmall && freeBytes - bytes < reserveBytes) {
                     throw new Refusal(
                             Refusal.Code.UNAVAILABLE, "this node has too little free disk to add up the sources");
                 }

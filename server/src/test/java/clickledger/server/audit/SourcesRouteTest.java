@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,10 +52,24 @@ class SourcesRouteTest {
     }
 
     @Test
-    void soDoesOneThatWouldWriteIntoTheDisksReserve() {
+    void soDoesOneThatWouldWriteMuchIntoTheDisksReserve() {
+        reserveBytes = Long.MAX_VALUE;
+        AtomicInteger mebibytes = new AtomicInteger();
+        shards.serve(
+                ArchiveFiles.ReadPiece.class,
+                (_, _) -> CompletableFuture.completedFuture(
+                        new ArchiveFiles.Piece(new byte[mebibytes.incrementAndGet() > 20 ? 0 : 1 << 20])));
+        try (FakeCluster node = workingIn(folder)) {
+            assertThat(read(node, OLD_DAY).join()).isEqualTo(503);
+            assertThat(mebibytes).hasValueBetween(1, 9);
+        }
+    }
+
+    @Test
+    void aSmallReadIsAnsweredAtTheReserve() {
         reserveBytes = Long.MAX_VALUE;
         try (FakeCluster node = workingIn(folder)) {
-            assertThat(read(node, RECENT_DAY).join()).isEqualTo(503);
+            assertThat(read(node, RECENT_DAY).join()).isEqualTo(200);
         }
     }
 
