@@ -155,6 +155,17 @@ public final class Call {
         return Objects.requireNonNull(exchange.room, "only a read has room").bytes();
     }
 
+    /**
+     * Has a write hold so many bytes in place of its body's, if they are more. It holds no more than for the largest body, so any
+     * request fits a node that is idle. For any thread.
+     */
+    public void takeRoom(long bytes) {
+        long more = Math.min(bytes, Objects.requireNonNull(exchange.route).maxBodyBytes()) - body.length();
+        if (more > 0) {
+            exchange.lease.take(more);
+        }
+    }
+
     /** The size of the page. */
     public int limit() {
         Long limit = optionalId(Parameter.LIMIT.name());

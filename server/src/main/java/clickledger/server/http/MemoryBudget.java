@@ -23,10 +23,10 @@ final class MemoryBudget {
         return used.get();
     }
 
-    /** What one request holds of the budget. One thread uses it at a time. */
+    /** What one request holds of the budget. Any thread may add to it until it is released. */
     final class Lease {
         private AtomicLong usedByCaller = usedWithoutToken;
-        private long held;
+        private final AtomicLong held = new AtomicLong();
 
         /** Call it while nothing is held. */
         void assignTo(Caller caller) {
@@ -55,12 +55,12 @@ final class MemoryBudget {
             if (bytes != 0) {
                 used.addAndGet(bytes);
                 usedByCaller.addAndGet(bytes);
-                held += bytes;
+                held.addAndGet(bytes);
             }
         }
 
         void release() {
-            charge(-held);
+            charge(-held.get());
         }
     }
 }

@@ -135,6 +135,7 @@ public final class BackfillGateway {
         return CompletableFuture.supplyAsync(
                         () -> {
                             BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, batch);
+                            call.takeRoom(batch.invalidBytes());
                             return new Sending(batch, map, name, preview);
                         },
                         thread)

@@ -123,7 +123,11 @@ public final class CreditGateway {
         long bytes = Math.max(LEAST_BYTES, body.length());
         bytesUnderWay.addAndGet(bytes);
         return CompletableFuture.runAsync(
-                        () -> BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, sending.batch), thread)
+                        () -> {
+                            BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, sending.batch);
+                            call.takeRoom(sending.batch.invalidBytes());
+                        },
+                        thread)
                 .thenComposeAsync(_ -> sending.send(), thread)
                 .whenComplete((_, _) -> bytesUnderWay.addAndGet(-bytes));
     }

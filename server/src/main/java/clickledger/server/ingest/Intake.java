@@ -78,6 +78,7 @@ final class Intake<P extends Part> {
             batch.takeAnyNumberOfInvalid();
         }
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
+        call.takeRoom(batch.invalidBytes());
 
         PartSender<P> sender = new PartSender<>(
                 ShardQueue.TIMEOUT_MS,

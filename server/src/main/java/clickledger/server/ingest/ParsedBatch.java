@@ -7,6 +7,7 @@ import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one request, sorted into parts by click shard as they are read. */
@@ -16,6 +17,9 @@ final class ParsedBatch<P extends ItemGroup> {
 
     /** More than the most clicks can take, so only long verdicts are ever split. */
     private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);
+
+    /** An invalid item's result, as objects and as JSON, without its detail. */
+    private static final int RESULT_BYTES = 128;
 
     private final ItemReader<P> reader;
     private final ShardMap map;
@@ -93,6 +97,15 @@ final class ParsedBatch<P extends ItemGroup> {
 
     List<ItemResult> invalid() {
         return invalid;
+    }
+
+    /** The memory for the invalid items' results, which may be a hundred times the body's. */
+    long invalidBytes() {
+        long bytes = 0;
+        for (ItemResult result : invalid) {
+            bytes += RESULT_BYTES + 2L * Objects.requireNonNull(result.detail()).length();
+        }
+        return bytes;
     }
 
     private P partFor(int shard) {
