@@ -1,4 +1,4 @@
-# A backup stopped a quiet shard's only warm replica (partly open)
+# A backup stopped a quiet shard's only warm replica
 
 K119. **Found by** the independent check of earlier checks' leads, made by a model, on 0.4.0.
 
@@ -11,9 +11,11 @@ A shard with steady clicks was not affected.
 
 **Cost.** The backup waits for the warming. After 2 minutes it fails, and a continuous one tries again.
 
-**Left.** With one node of three down and another's process starting for over 20 s, a backup can still make the leader replay. The simulation shows that, and no fix was tried. A starting replica may itself be the one that wants
-the checkpoint, and its request is the same as a backup's, so waiting for it could hold both up.
+**The same with a start.** With one node of three down and another's replica starting for over 20 s, a backup still made the leader replay. A starting replica may itself be the one that wants
+the checkpoint, and its request was the same as a backup's, so waiting for it could have held both up. It now says so in `SaveCheckpoint`, and any other request waits for a start as for a warming.
+The ten minutes count from the first request, since each new backup used to begin them again. Until `upgrade finish` no request can be told apart, and the 20 s stand.
 
-**Test.** `StoringReplicaTest.aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms`, which was marked as expected to fail. It now also demands the checkpoint once the other is warm.
+To go by whether the other replica reports an applied entry needs no new format, but misses one that is fetching or repairing files, which takes longest. It was not built.
 
-**Expected to fail:** `StoringReplicaTest.norWhileOneIsDownAndTheOtherStarts`.
+**Tests.** In `StoringReplicaTest`, `aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms` and `norWhileOneIsDownAndTheOtherStarts`, which were both marked as expected to fail. They now also demand the checkpoint once the other is ready.
+The two after them show that a start's own request doesn't wait, and that backups don't wait for ever. The case of the start ran only in the simulation.

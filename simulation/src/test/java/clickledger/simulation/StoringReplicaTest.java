@@ -20,7 +20,6 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -230,9 +229,48 @@ class StoringReplicaTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the starts of the only warm replica")
     void norWhileOneIsDownAndTheOtherStarts() {
         Set<Integer> slow = new HashSet<>();
+        List<Integer> started = oneIsDownAndAnotherStarts(slow);
+        int warm = leader().node().id();
+
+        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
+        world.scheduler().runFor(40_000);
+        slow.clear();
+        world.scheduler().runFor(40_000);
+
+        assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
+        assertThat(leader().disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
+    void butACheckpointThatTheStartNeedsDoesNotWaitForIt() {
+        oneIsDownAndAnotherStarts(new HashSet<>());
+        var disk = leader().disk();
+
+        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint(true)).index();
+        world.scheduler().runFor(MINUTE_MS);
+
+        assertThat(disk.checkpoint().index()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
+    void backupsThatKeepAskingWaitTenMinutesForAStartThatNeverEnds() {
+        oneIsDownAndAnotherStarts(new HashSet<>());
+        var disk = leader().disk();
+
+        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
+        for (int backup = 0; backup < 5; backup++) {
+            world.scheduler().runFor(2 * MINUTE_MS);
+            new Inspector(world).ask(CLICKS, new SaveCheckpoint());
+        }
+        world.scheduler().runFor(MINUTE_MS);
+
+        assertThat(disk.checkpoint().index()).isGreaterThanOrEqualTo(index);
+    }
+
+    /** The start lasts for as long as its node is in {@code slow}. Gives the nodes whose replicas start from now on. */
+    private List<Integer> oneIsDownAndAnotherStarts(Set<Integer> slow) {
         List<Integer> started = new ArrayList<>();
         start(real -> (context, checkpoint) -> {
             if (context.shard().equals(CLICKS)) {
@@ -240,7 +278,6 @@ class StoringReplicaTest {
             }
             return congested(slow).apply(real).open(context, checkpoint);
         });
-        int warm = leader().node().id();
         Node starting = storing(CLICKS).getFirst().node();
         Node down = warmFollower().node();
         slow.add(starting.id());
@@ -250,11 +287,7 @@ class StoringReplicaTest {
         down.kill();
         world.scheduler().runFor(4000);
         started.clear();
-
-        new Inspector(world).ask(CLICKS, new SaveCheckpoint());
-        world.scheduler().runFor(40_000);
-
-        assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
+        return started;
     }
 
     /** Adds the line of an empty segment, whose digest has a name of that node's own. */

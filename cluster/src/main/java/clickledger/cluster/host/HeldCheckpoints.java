@@ -3,6 +3,8 @@ package clickledger.cluster.host;
 import clickledger.cluster.files.HeldFiles;
 import clickledger.cluster.files.StoredCheckpoint;
 import clickledger.cluster.machine.Steps;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -44,13 +46,19 @@ final class HeldCheckpoints {
     private CompletableFuture<Done> storing = Steps.done();
     private long wantedIndex = -1;
 
+    /** When the first of those who wait asked. */
+    private long wantedSinceMs;
+
+    /** Whether one of them may be a replica that can't start without it. */
+    private boolean holdsUpAStart;
+
     /** A clock that stands while too few replicas serve to confirm anything. */
     private long inCompanyMs;
 
     private long lookedMs;
 
-    /** When another replica was last seen to warm. */
-    private long sawWarmingMs = Long.MIN_VALUE;
+    /** When another replica was last seen on its way to confirming. */
+    private long sawComingMs = Long.MIN_VALUE;
 
     HeldCheckpoints(ReplicaInstance run, HostServices services, HeldFiles files) {
         this.run = run;
@@ -74,7 +82,12 @@ final class HeldCheckpoints {
     }
 
     /** Somebody waits for a checkpoint at this index or a later one. */
-    void want(long index) {
+    void want(long index, boolean isForStart) {
+        if (wantedIndex < 0) {
+            wantedSinceMs = services.nowMs();
+            holdsUpAStart = false;
+        }
+        holdsUpAStart |= isForStart || !services.peers().directory().allows(FormatGate.CHECKPOINT_FOR_START);
         wantedIndex = index;
         run.detector.hurry();
     }
@@ -91,9 +104,8 @@ final class HeldCheckpoints {
         lookedMs = nowMs;
         if (!held.isEmpty()
                 && services.peers().replicas(run.shard).entrySet().stream()
-                        .anyMatch(other -> other.getKey() != services.self()
-                                && other.getValue().warming())) {
-            sawWarmingMs = nowMs;
+                        .anyMatch(other -> other.getKey() != services.self() && isComing(other.getValue()))) {
+            sawComingMs = nowMs;
         }
         if (storing.isDone()) {
             storing = storeNewestDue();
@@ -106,6 +118,10 @@ final class HeldCheckpoints {
                 }
             });
         }
+    }
+
+    private boolean isComing(ReplicaReport other) {
+        return other.warming() || (!other.serving() && !holdsUpAStart);
     }
 
     private CompletableFuture<Done> storeNewestDue() {
@@ -144,8 +160,9 @@ final class HeldCheckpoints {
     private boolean isOverdue(Held one) {
         boolean wanted = wantedIndex >= 0 && one.checkpoint().index() >= wantedIndex;
         boolean isLow = services.space().isLow();
-        // One that warms will confirm it. A replay meanwhile would leave nobody to take clicks.
-        long sinceMs = isLow ? one.sinceMs() : Math.clamp(sawWarmingMs, one.sinceMs(), one.sinceMs() + PATIENCE_MS);
+        // One that starts or warms will confirm it. A replay meanwhile would leave nobody to take clicks.
+        long sinceMs =
+                isLow ? one.sinceMs() : Math.max(one.sinceMs(), Math.min(sawComingMs, wantedSinceMs + PATIENCE_MS));
         return (wanted || isLow)
                 ? services.nowMs() - sinceMs >= SHORT_PATIENCE_MS
                 : inCompanyMs - one.sinceInCompanyMs() >= PATIENCE_MS;

@@ -154,7 +154,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         loop.execute(() -> {
             Futures.whenDone(dispatch(request), (value, failure) -> {
                 openRequests.remove(id);
-                settle(answer, value, failure);
+                settle(request, answer, value, failure);
             });
         });
         return answer;
@@ -296,10 +296,11 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         }
     }
 
-    private void settle(CompletableFuture<Object> answer, Object value, @Nullable Throwable failure) {
+    private void settle(
+            Request<?> request, CompletableFuture<Object> answer, Object value, @Nullable Throwable failure) {
         if (failure == null) {
-            if (value instanceof SaveCheckpoint.Logged(long index)) {
-                services.loop().execute(() -> checkpoints.want(index));
+            if (request instanceof SaveCheckpoint save && value instanceof SaveCheckpoint.Logged(long index)) {
+                services.loop().execute(() -> checkpoints.want(index, save.isForStart()));
             }
             answer.complete(value);
         } else if (Refusal.unwrap(failure) instanceof DamagedFileException damage) {

@@ -23,6 +23,7 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Compute;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
@@ -421,7 +422,9 @@ final class ReplicaKeeper implements FileSource.Holder {
 
         @Override
         public void askForCheckpoint() {
-            Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
+            SaveCheckpoint save =
+                    new SaveCheckpoint(services.peers().directory().allows(FormatGate.CHECKPOINT_FOR_START));
+            Futures.mayBeRefused(services.shards().callLeader(shard, save, ASK_TIMEOUT_MS));
         }
 
         @Override

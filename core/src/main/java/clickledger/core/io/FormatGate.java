@@ -18,6 +18,8 @@ public enum FormatGate {
     SET_ASIDE(3),
     /** Replicas beyond those that must compute only store the log. */
     STORING_REPLICAS(3),
+    /** A replica that asks for a checkpoint says that it can't start without one. Until then any request may be such. */
+    CHECKPOINT_FOR_START(4),
 
     // The nodes and their shards
     /** A new node may skip ids that a lost history gave out. */
@@ -63,7 +65,7 @@ public enum FormatGate {
     SPEND(3),
     /** The feed may begin at a time. */
     FEED_SINCE(3),
-    /** A cursor of the feed or of spend has a digest of its last publish, by which a lost history's is refused. */
+    /** A cursor of the feed, of spend or of ads has a digest of its last publish, by which a lost history's is refused. */
     MARKED_CURSORS(4),
     /** Counts by month or in another zone, and ads by day. */
     CALENDAR_READS(3),
