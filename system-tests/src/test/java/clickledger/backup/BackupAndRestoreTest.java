@@ -72,6 +72,7 @@ class BackupAndRestoreTest {
     private static String oldClusterId;
     private static String financeToken;
     private static List<JsonNode> oldRules;
+    private static List<JsonNode> oldEntries;
     private static JsonNode firstBackup;
     private static JsonNode lastBackup;
     private static Instant end;
@@ -112,6 +113,8 @@ class BackupAndRestoreTest {
             oldRules = old.node(1).list("/v1/rules", "rules", 1000);
             sendAndTick(old);
             end = old.now();
+            old.publish();
+            oldEntries = entries(old.node(1));
         }
     }
 
@@ -164,6 +167,7 @@ class BackupAndRestoreTest {
             assertThat(period.required("clicks").asLong())
                     .isEqualTo((long) CONFIRMED.size() * CLICKS - 1 - voidedByRules);
             assertThat(row(period.required("recount"), "adjustments")).isEqualTo("0");
+            eventually().untilAsserted(() -> assertNoIdNamesTwoEntries(api));
             assertThat(row(api.read("/v1/periods/" + SEALED_DAY + "/invoices/1"), "series"))
                     .isEqualTo(oldClusterId.substring(0, 8));
             assertThat(row(api.read("/v1/periods/" + OPEN_DAY + "/invoices/1"), "series"))
@@ -200,6 +204,33 @@ class BackupAndRestoreTest {
             assertThat(logs(LocalCluster.open(folder.resolve("old"))))
                     .contains("GET /v1/backup/shards/{shard}/files/{name} by admin answered 200");
         }
+    }
+
+    private static void assertNoIdNamesTwoEntries(Api api) {
+        Map<String, JsonNode> lost = new TreeMap<>();
+        oldEntries.forEach(entry -> lost.put(row(entry, "entry_id"), entry));
+        String series = row(api.read("/v1/gap"), "series");
+        for (JsonNode entry : entries(api)) {
+            String id = row(entry, "entry_id");
+            JsonNode old = lost.remove(id);
+            if (old == null) {
+                assertThat(id).endsWith("-" + series);
+            } else {
+                assertThat(entry).isEqualTo(old);
+            }
+            assertThat(api.read(explanationOf(entry)).required("entry")).isEqualTo(entry);
+        }
+        assertThat(lost.size()).isBetween(1, oldEntries.size() - 1);
+        assertThat(lost.values())
+                .allMatch(entry -> api.get(explanationOf(entry)).status() == 404);
+    }
+
+    private static String explanationOf(JsonNode entry) {
+        return "/v1/advertisers/" + row(entry, "advertiser_id") + "/ledger/" + row(entry, "entry_id");
+    }
+
+    private static List<JsonNode> entries(Api api) {
+        return api.list("/v1/advertisers/1/ledger", "entries", 1000);
     }
 
     @Test

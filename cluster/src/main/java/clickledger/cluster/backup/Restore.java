@@ -147,7 +147,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     public ClusterDefinition define(ClusterDefinition fresh) throws IOException {
         return fresh.continuing(
-                snapshot.spec(),
+                snapshot.specOfRestored(fresh.spec().clusterId()),
                 new ClusterDefinition.Origin(
                         snapshot.spec().clusterId(),
                         name,

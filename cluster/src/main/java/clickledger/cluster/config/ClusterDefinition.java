@@ -124,21 +124,15 @@ public record ClusterDefinition(
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
     public ClusterDefinition continuing(ClusterSpec old, Origin origin) {
-        ClusterSpec same = new ClusterSpec(
-                spec.clusterId(),
-                old.createdAtMs(),
-                old.manualClock(),
-                old.calendar(),
-                old.currency(),
-                old.currencyDigits(),
-                old.clickShards(),
-                old.ledgerShards(),
-                old.salting(),
-                old.hashKey(),
-                old.segmentRows(),
-                old.births());
         return new ClusterDefinition(
-                same, replicas, founders, adminTokenSha256, local, settings, origin, formatVersion);
+                old.named(spec.clusterId()),
+                replicas,
+                founders,
+                adminTokenSha256,
+                local,
+                settings,
+                origin,
+                formatVersion);
     }
 
     public ClusterDefinition withAdminToken(byte[] sha256) {

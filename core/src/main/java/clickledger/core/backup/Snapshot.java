@@ -54,6 +54,15 @@ public record Snapshot(
         return spec.initialMap();
     }
 
+    /** The spec of a new cluster that goes on from here. */
+    public ClusterSpec specOfRestored(String clusterId) {
+        return spec.restoredAs(
+                clusterId,
+                shardMap().ledgerShards().stream()
+                        .map(ledger -> LedgerReplica.lastPublish(spec, of(ledger)))
+                        .toList());
+    }
+
     public Checkpoint of(ShardId shard) {
         return checkpoints.get(shardMap().allShards().indexOf(shard));
     }

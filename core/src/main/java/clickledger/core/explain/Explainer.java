@@ -21,7 +21,7 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                 String period = BillingCalendar.name(request.entry().billingPeriod());
                 throw new Refusal(
                         Refusal.Code.NOT_FOUND,
-                        "the causes of entry " + request.entry().entryId()
+                        "the causes of entry " + request.entry().entryId(context.spec())
                                 + " are over 62 days old; get them with `clickledger export --period " + period
                                 + " --out FOLDER`, which finance may run, and the query in docs/explain.md");
             }

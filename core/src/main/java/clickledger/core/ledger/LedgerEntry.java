@@ -4,6 +4,7 @@ import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.store.Row;
+import clickledger.core.model.ClusterSpec;
 
 /**
  * One revision of one window. It never changes, and is the same on every replica.
@@ -30,9 +31,12 @@ public record LedgerEntry(
         return (int) (windowStartMs / Row.MINUTE_MS);
     }
 
-    /** Advertiser, ad, the window's minute since 1970, and revision. */
-    public String entryId() {
-        return advertiserId + "-" + adId + "-" + minute() + "-" + revision;
+    /** Advertiser, ad, the window's minute since 1970, and revision. If a restored cluster has published it, that one's series follows. */
+    public String entryId(ClusterSpec spec) {
+        return advertiserId + "-" + adId + "-" + minute() + "-" + revision
+                + spec.restoredSeriesOf(advertiserId, publish)
+                        .map(series -> "-" + series)
+                        .orElse("");
     }
 
     void write(ByteWriter rows) {

@@ -3,6 +3,8 @@ package clickledger.core.model;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hashKey the secret key of the id fingerprints
  * @param segmentRows how many attempts and verdicts a click shard gathers before it rolls them into files
  * @param births of the click shards that a restored cluster has beyond {@code clickShards}; null if there are none
+ * @param restorations those that led to this cluster, the oldest first; null if there are none. Releases before format 4 noted none
  */
 @Format("cluster.spec")
 public record ClusterSpec(
@@ -27,7 +30,8 @@ public record ClusterSpec(
         Salting salting,
         long hashKey,
         int segmentRows,
-        @Since(3) @Nullable List<Birth> births) {
+        @Since(3) @Nullable List<Birth> births,
+        @Since(4) @Nullable List<Restoration> restorations) {
     private static final int SERIES_LENGTH = 8;
 
     public ClusterSpec(
@@ -54,6 +58,7 @@ public record ClusterSpec(
                 salting,
                 hashKey,
                 segmentRows,
+                null,
                 null);
     }
 
@@ -82,8 +87,42 @@ public record ClusterSpec(
 
     /** The same for a cluster that begins with that later version of its map. */
     public ClusterSpec grownTo(ShardMap map) {
+        return with(clusterId, map.version() == 0 ? null : map.births(), restorations);
+    }
+
+    /** The same for a cluster with another id. */
+    public ClusterSpec named(String newId) {
+        return with(newId, births, restorations);
+    }
+
+    /** The same for a new cluster that goes on from these publishes of the ledger shards. */
+    public ClusterSpec restoredAs(String newId, List<Long> lastPublishes) {
+        Restoration latest = new Restoration(seriesOf(newId), lastPublishes);
+        return with(
+                newId,
+                births,
+                Stream.concat(restorationsOrNone().stream(), Stream.of(latest)).toList());
+    }
+
+    /** The series of the cluster that made this publish of the advertiser's ledger shard, if that was a restored one. */
+    public Optional<String> restoredSeriesOf(long advertiserId, long publish) {
+        for (Restoration each : restorationsOrNone().reversed()) {
+            if (publish
+                    > each.lastPublishes()
+                            .get(initialMap().ledgerShardOf(advertiserId).index())) {
+                return Optional.of(each.series());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<Restoration> restorationsOrNone() {
+        return restorations == null ? List.of() : restorations;
+    }
+
+    private ClusterSpec with(String id, @Nullable List<Birth> newBirths, @Nullable List<Restoration> newRestorations) {
         return new ClusterSpec(
-                clusterId,
+                id,
                 createdAtMs,
                 manualClock,
                 calendar,
@@ -94,6 +133,7 @@ public record ClusterSpec(
                 salting,
                 hashKey,
                 segmentRows,
-                map.version() == 0 ? null : map.births());
+                newBirths,
+                newRestorations);
     }
 }

@@ -123,7 +123,7 @@ public final class FeedRoute {
             return node.ask(shard, new EntryReads.ReadFeed(page))
                     .thenComposeAsync(
                             read -> {
-                                read.entries().forEach(entry -> entries.add(Entry.of(entry)));
+                                read.entries().forEach(entry -> entries.add(Entry.of(entry, node.spec())));
                                 places = places.with(shard, read.nextCursor());
                                 caughtUp &= read.caughtUp();
                                 watermarkMs = Math.min(watermarkMs, read.watermarkMs());

@@ -3,6 +3,7 @@ package clickledger.server.counts;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
@@ -43,9 +44,9 @@ public final class LedgerRoutes {
             Instant watermark,
             Instant recordedAt) {
 
-        public static Entry of(LedgerEntry entry) {
+        public static Entry of(LedgerEntry entry, ClusterSpec spec) {
             return new Entry(
-                    entry.entryId(),
+                    entry.entryId(spec),
                     new Id(entry.advertiserId()),
                     new Id(entry.adId()),
                     Instant.ofEpochMilli(entry.windowStartMs()),
@@ -93,7 +94,9 @@ public final class LedgerRoutes {
                         page.entries(),
                         () -> new Ledger(
                                 Instant.ofEpochMilli(page.watermarkMs()),
-                                page.entries().stream().map(Entry::of).toList(),
+                                page.entries().stream()
+                                        .map(entry -> Entry.of(entry, node.spec()))
+                                        .toList(),
                                 page.nextCursor())));
     }
 }

@@ -99,7 +99,8 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                         Cause.of(change, shard, caller),
                                         LocalDate.ofEpochDay(change.billingPeriod()),
                                         at.published(),
-                                        entry.map(Entry::of).orElse(null),
+                                        entry.map(found -> Entry.of(found, node.spec()))
+                                                .orElse(null),
                                         sealed,
                                         billedOn.orElse(null))));
     }

@@ -10,6 +10,7 @@ import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Publish;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.server.counts.LedgerRoutes.Entry;
@@ -21,6 +22,7 @@ import clickledger.server.http.Values;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -36,7 +38,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     /** A page ends early at this, so that it stays within the room that its read has reserved. */
     private static final long REASON_BYTES_A_PAGE = 1 << 20;
 
-    private static final Pattern ENTRY_ID = Pattern.compile("(\\d+)-(\\d+)-(\\d{1,9})-(\\d{1,9})");
+    private static final Pattern ENTRY_ID = Pattern.compile("(\\d+)-(\\d+)-(\\d{1,9})-(\\d{1,9})(?:-([0-9a-f]{8}))?");
 
     /**
      * An entry and what caused it.
@@ -71,6 +73,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                 Integer.parseInt(parts.group(3)),
                 Long.parseLong(parts.group(4)));
         return node.askLedger(advertiserId, read)
+                .thenApply(found -> requireSeries(found, node.spec(), parts.group(5)))
                 .thenCompose(found -> node.askLedger(
                                 advertiserId,
                                 new EntryReads.ReadPublish(found.entry().publish()))
@@ -80,6 +83,16 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                                 found.entry(),
                                 Change.kindsIn(found.entry(), found.publishedTogether()),
                                 publish)));
+    }
+
+    private static EntryReads.FoundEntry requireSeries(
+            EntryReads.FoundEntry found, ClusterSpec spec, @Nullable String series) {
+        LedgerEntry entry = found.entry();
+        if (!spec.restoredSeriesOf(entry.advertiserId(), entry.publish()).equals(Optional.ofNullable(series))) {
+            throw Problem.notFound(
+                    "the ledger has no such entry, but has that revision of the window as " + entry.entryId(spec));
+        }
+        return found;
     }
 
     /** Some causes, and where the next start. */
@@ -167,7 +180,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                 .reduce(Amounts.ZERO, Amounts::plus);
         String evidence = evidence();
         return new ExplainedEntry(
-                Entry.of(entry),
+                Entry.of(entry, node.spec()),
                 evidence != null || total.equals(entry.delta()),
                 evidence,
                 salts.stream().filter(salt -> salt.changes() > 0).toList(),

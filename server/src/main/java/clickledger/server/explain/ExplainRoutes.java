@@ -119,7 +119,7 @@ public final class ExplainRoutes {
                                 EntryCauses.Listing::nextCursor,
                                 page -> Csv.guardedRows(
                                         page.causes().stream().map(Cause::row).toList()))
-                        .attachment(Csv.CONTENT_TYPE, "causes-" + entry.entry().entryId() + ".csv"));
+                        .attachment(Csv.CONTENT_TYPE, "causes-" + entry.entry().entryId(node.spec()) + ".csv"));
     }
 
     private CompletableFuture<EntryCauses> entry(Call call) {

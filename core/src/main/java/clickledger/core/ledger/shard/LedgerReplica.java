@@ -87,6 +87,10 @@ public final class LedgerReplica implements Replica {
         return LedgerCheckpoint.of(spec, checkpoint).positions().sources();
     }
 
+    public static long lastPublish(ClusterSpec spec, Checkpoint checkpoint) {
+        return LedgerCheckpoint.of(spec, checkpoint).positions().publishes();
+    }
+
     @Override
     public Object apply(long index, byte[] entry) {
         commandsSinceCheckpoint++;
