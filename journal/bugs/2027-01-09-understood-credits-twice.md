@@ -11,6 +11,12 @@ It showed in two runs of two. Without the press, one credit was stored.
 **Cause.** [The fix for stale words](2027-01-09-console-misleads-after-a-lost-answer.md) gave both notices of `lostAnswerNotice` in `credit-entry.js` one button, whose `markSeen` forgets the id.
 That is right for an entry that is stored. For one that still may be, the id is all that keeps the repeat from counting.
 
-**A fix to try.** Keep the id of an entry that is not stored until its repeat has an outcome, and let the button only hide the words.
+**Two tabs lose the id too.** Each case was run once, behind a proxy that held a request or lost its answer.
+
+- Both tabs have a confirmation open for one advertiser, so each has drawn an id. The first's credit gets no answer. The second's `markSent` replaces that id, and its `markSeen` deletes the key.
+  After a reload the first tab has no notice, and its repeat is a second credit. The confirmation warns of that only if the first try is stored by then.
+- A tab still says "Enter it again; it counts once" after another tab has done so. Its repeat is a second credit, of which the confirmation does warn.
+
+**A fix to try.** Keep the id of an entry that is not stored until its repeat has an outcome, and let the button only hide the words. Keep a list of ids for each advertiser, and put a notice's id into `sentIds`.
 
 **Test.** None yet. The script is `known-issues/operator/understood_credits_twice.py` in the system tests' resources.
