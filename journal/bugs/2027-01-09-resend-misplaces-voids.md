@@ -1,0 +1,35 @@
+# A resend still bills some ids wrongly, and lists none of them (open)
+
+**Found by** the independent check of the operator's tools in 0.4.1, made by a model, after [the last fix](2027-01-09-resend-bills-a-duplicate.md) of the resend.
+It compared 3,000 ids' counts before a loss with those after `set-aside resend`, twice. Some of each id's rows were older than the lost history. 33 and 78 ids differed, and were not listed.
+It takes lost history, which is beyond the promises, and an id whose rows span over a day.
+
+**The promise.** "Every click must be billed exactly once" (the brief). [Set-aside rows](../../docs/set-aside.md) says that a folder is deleted once all its rows have taken effect.
+It also says that a void with no time is listed if its id has a click that it may not have reached, and so is an attempt whose id the shard has within 3 days.
+
+**How it showed.** Times are in hours. History is lost from 0 on, and the resend is at 31. It printed "0 left out" and "nothing is set aside", and exited with 0. The figures are each id's, on sealed invoices.
+
+| | the id's rows | counted before | billed |
+|---|---|---|---|
+| 1 | At −1 a click, at 12 its unchanged retry, at 26 a void with no time | 0 | 1 |
+| 2 | At 0 a backfilled click of time −2, at 26 a new click of time 20 | 2 | 1 |
+| 3 | At 3 a void of time 3, which expires, at 30 a click of time 7 | 1 | 0 |
+| 4 | At −30 a void with no time, which expires, at 0 a click of time −20 | 1 | 0 |
+| 5 | At −10 a backfilled click of time −40, at −1 a click, at 3 a void with no time, which is rejected as `ambiguous` | 2 | 1 |
+| 6 | At 3 a click of time −17, at 26 a void with no time, at 30 one with its key and a time, which is rejected | 0 | 1 |
+
+The first needs no reused id and no changed time. In the fifth, a first resend within the day listed the void, and a repeat on the next day applied it.
+
+**The causes,** from reading:
+
+1. The retry is left out as known, and it was the void's only link. `VoidedClick` looks back one horizon from the void's stamp, so it doesn't see the click, and has no doubt while the void's wait lasts. The void is stored, and waits in vain.
+2. `SameClick.take` knows that an attempt named `set-aside` has lost its stamp, but not that any other resent backfill has. By its new stamp that one is the later, so the click is called known.
+3. `ResentRows.seekClicksOf` judges only voids with no time. One with a time begins its wait anew.
+4. `ResentRows.billable` makes the click a backfilled one, and an expired void still takes those.
+5. `VoidedClick` takes the last attempt in reach, and doesn't notice that another click was in reach too. It then gives the void that attempt's time.
+6. `MissingRows` puts the doubtful void off to the end. The rejected one takes the key meanwhile, and the first is then called known.
+
+**A possible fix,** not tried. Look back two horizons for a void too, and list it if that finds a click. Doubt any stored backfill that is younger than the row. Hold back the rest of a key whose void is put off.
+Cases 3 and 4 need a look at the id's waiting voids before a click is stored.
+
+**The test** is `known-issues/operator/resend_misplaces_voids.py`. All six cases showed in both runs. With `--control` the same history is lost, each case lacks its trigger, and all six are billed as they were counted. It has none in Java.
