@@ -1,4 +1,4 @@
-# Verdicts with many notes made all large writes late, and their repeats were never confirmed (open)
+# Verdicts with many notes made all large writes late, and their repeats were never confirmed
 
 **Found by** the independent check of the closing run and the newest fixes, made by a model.
 
@@ -21,6 +21,14 @@ With 60 scores, three nodes and eight processors, 32 such requests took up to 46
 - The deadline counts from the last byte, but its timer is set only after parsing. A request whose time ran out in the queue is still parsed and sent, and is then at once answered `unknown`.
   Its sender repeats it, so the queue never drains. That part is new since 0ee3d6df.
 
-**A fix to try.** Judge each name once for a request. Set the timer as a body joins the queue, and answer one that has waited too long with 429, unparsed.
+**Fix.** `JudgedNames` judges each name once for a request. `LargeBodies` gives tokens turns at the threads, each with 32 places of its own, and answers 429 to a body
+that has not had its turn 2.25 s after its last byte. That body is never parsed, so the queue drains.
 
-**Test.** None yet. The script is `known-issues/operator/notes_hold_up_writes.py` in the system tests' resources.
+**Not chosen.** One cache for the node would be shared by tokens, and need eviction. To stop a parse at the deadline would refuse a slow request for ever.
+
+**What is left,** by reading. A body of a million fields whose names all differ still takes seconds to parse. It is answered late, and holds one thread for that long.
+
+**Cost.** Under overload a large write can get 429 where it waited. Bodies of up to 512 KiB take the same way as before.
+
+**Tests.** `NotesTest` and `LargeBodiesTest`. The two cases that count allocations failed before, and so did `itsSenderGets429WhileAllThreadsAreBusy`.
+The check's script passed on busy cores, with and without its control: the slowest answer took 3.2 s, and every sender was confirmed.

@@ -4,7 +4,6 @@ import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,7 +85,7 @@ public final class Call {
 
     /** What is left of {@link HttpLimits#writeMs}. It may be negative. */
     public long leftMs() {
-        return writeMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.lastByteNs);
+        return writeMs - exchange.msSinceLastByte();
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */

@@ -41,7 +41,7 @@ final class Dispatcher {
     private final AuditLog audit = new AuditLog();
     private final Authenticator authenticator;
     private final HttpServer.Observer observer;
-    private final Executor largeBodies;
+    private final LargeBodies largeBodies;
     private final long writeMs;
     private final MemoryBudget bodies;
     private final MemoryBudget reads;
@@ -60,7 +60,7 @@ final class Dispatcher {
         router = new RouteTable(service.routes());
         authenticator = service.authenticator();
         observer = service.observer();
-        this.largeBodies = largeBodies;
+        this.largeBodies = new LargeBodies(largeBodies);
         writeMs = limits.writeMs();
         bodies = new MemoryBudget(limits.bodyBytes(), 4);
         reads = new MemoryBudget(limits.answerBytes() / 2, 1);
@@ -110,7 +110,13 @@ final class Dispatcher {
                 reply = handle(exchange, small, loop);
                 body.recycle();
             } else {
-                reply = CompletableFuture.supplyAsync(() -> handleLarge(exchange, body, loop), largeBodies)
+                // The other half of a write's time is for reading the body, and for its shards.
+                reply = largeBodies
+                        .inTurn(
+                                Objects.requireNonNull(exchange.caller).name(),
+                                () -> handleLarge(exchange, body, loop),
+                                loop,
+                                writeMs / 2 - exchange.msSinceLastByte())
                         .thenCompose(Function.identity());
             }
         } catch (RuntimeException e) {

@@ -112,6 +112,10 @@ final class Exchange {
         leaving = true;
     }
 
+    long msSinceLastByte() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastByteNs);
+    }
+
     boolean isAbandoned() {
         return leaving && System.nanoTime() - abandonedAtNs >= 0;
     }

@@ -35,8 +35,8 @@ public final class HttpServer implements AutoCloseable {
 
     private static final AttributeKey<ConnectionTable.Seat> SEAT = AttributeKey.valueOf("seat");
     private static final int BACKLOG = 16_384;
-    /** Short enough that a large write is still answered in time. */
-    private static final int MAX_WAITING_LARGE_BODIES = 32;
+    /** More than the budget for bodies has room for. {@link LargeBodies} bounds their wait. */
+    private static final int MAX_WAITING_LARGE_BODIES = 1_024;
     /** A few seconds of work, so that a handshake which is begun ends before its client gives up. */
     private static final int MAX_WAITING_HANDSHAKES = 1_024 * THREADS;
 

@@ -26,6 +26,7 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     private final String currency;
     private final Text creditId = new Text();
+    private final JudgedNames<Boolean> spoils = new JudgedNames<>(StrayField::spoilsCredit);
     private long advertiserId;
     private long amountMicros;
     private Credit.Kind kind = Credit.Kind.GOODWILL;
@@ -78,7 +79,7 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     @Override
     void addUnknown(String name) {
-        if (stray == null && StrayField.spoilsCredit(name)) {
+        if (stray == null && spoils.of(name)) {
             stray = name;
         }
     }

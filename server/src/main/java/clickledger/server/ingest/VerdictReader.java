@@ -37,6 +37,8 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private final String author;
     private final Text clickId = new Text();
 
+    private final JudgedNames<StrayField> kinds = new JudgedNames<>(StrayField::of);
+
     /** The item's first unknown field of each kind. */
     private final Map<StrayField, String> strays = new EnumMap<>(StrayField.class);
 
@@ -83,7 +85,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
 
     @Override
     void addUnknown(String name) {
-        strays.putIfAbsent(StrayField.of(name), name);
+        strays.putIfAbsent(kinds.of(name), name);
     }
 
     private boolean hasOptional(String name) {
