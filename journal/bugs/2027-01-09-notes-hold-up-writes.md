@@ -31,4 +31,5 @@ that has not had its turn 2.25 s after its last byte. That body is never parsed,
 **Cost.** Under overload a large write can get 429 where it waited. Bodies of up to 512 KiB take the same way as before.
 
 **Tests.** `NotesTest` and `LargeBodiesTest`. The two cases that count allocations failed before, and so did `itsSenderGets429WhileAllThreadsAreBusy`.
-The check's script passed on busy cores, with and without its control: the slowest answer took 3.2 s, and every sender was confirmed.
+The check's script passed on three cores that a simulation also used: the slowest answer took 3.2 s, and every sender was confirmed.
+Its control failed on those cores: all senders were confirmed, but one 503 came after 5.6 s. That was not traced. A parse that has begun has no deadline, which may be why.
