@@ -41,6 +41,16 @@ class LogRecoveryTest {
         assertThat(confirmed).allMatch(count -> count > 0);
     }
 
+    @Test
+    void aShardResumesThoughPowerCutsLeaveTornBlocksUnreadableOnAllItsDisks() {
+        Runs.all(
+                LongStream.range(0, Integer.getInteger("simulation.schedules", 30))
+                        .boxed()
+                        .toList(),
+                seed -> "seed " + seed,
+                seed -> new Run(seed).cutAllPowerAmidWrites());
+    }
+
     private static final class Run {
         private final Scheduler scheduler;
         private final World world;
@@ -65,8 +75,29 @@ class LogRecoveryTest {
             victim.crashWhen(null);
             damageTheLastFile(victim);
             victim.start();
-            await(() -> world.nodes().stream().allMatch(Node::ready));
+            return audit();
+        }
 
+        int cutAllPowerAmidWrites() {
+            keepAdding(0);
+            world.nodes().forEach(node -> node.dataDisk().makeTearsUnreadable());
+            for (int cuts = 0; cuts < 10; cuts++) {
+                int before = confirmed.size();
+                await(() -> confirmed.size() > before && world.nodes().stream().allMatch(Node::ready));
+                world.nodes()
+                        .forEach(node -> node.crashWhen(step -> step.matches(".*syncs " + LOG + "/log_\\d+\\.v2")));
+                scheduler.runFor(100);
+                for (Node node : world.nodes()) {
+                    node.crashWhen(null);
+                    node.cutPower();
+                    node.start();
+                }
+            }
+            return audit();
+        }
+
+        private int audit() {
+            await(() -> world.nodes().stream().allMatch(Node::ready));
             List<Long> expected = List.copyOf(confirmed);
             assertThat(new Inspector(world)
                             .ask(SHARD, new NumberList.Read(true))

@@ -55,9 +55,16 @@ final class Segment {
         }
     }
 
-    /** @param isUnused whether it is a spare, to which nothing has been written under its present name */
-    record Content(byte[] records, SegmentScan scan, boolean isUnused) {
-        static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true);
+    /**
+     * @param isUnused whether it is a spare, to which nothing has been written under its present name
+     * @param badBlock one that a power cut may have torn, since no later sync vouches for it
+     */
+    record Content(
+            byte[] records,
+            SegmentScan scan,
+            boolean isUnused,
+            @Nullable BadBlock badBlock) {
+        static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true, null);
     }
 
     Segment(
@@ -128,15 +135,18 @@ final class Segment {
             }
         }
         try {
-            return contentOf(read(0, Integer.MAX_VALUE));
+            return contentOf(read(0, Integer.MAX_VALUE), null);
         } catch (UnreadableException e) {
-            if (isInSectors
-                    && scanHead()
-                            .filter(head -> !head.isUsed() && head.isReusable())
-                            .isPresent()) {
+            if (!isInSectors) {
+                throw e;
+            }
+            if (scanHead().filter(head -> !head.isUsed() && head.isReusable()).isPresent()) {
                 return Content.OF_SPARE;
             }
-            throw e;
+            return BadBlock.find(disk, path(), e)
+                    .map(block -> contentOf(block.file(), block))
+                    .filter(content -> content.scan().tail() != SegmentScan.Tail.DAMAGED)
+                    .orElseThrow(() -> e);
         }
     }
 
@@ -149,9 +159,9 @@ final class Segment {
         }
     }
 
-    private Content contentOf(byte[] file) {
+    private Content contentOf(byte[] file, @Nullable BadBlock badBlock) {
         if (!isInSectors) {
-            return new Content(file, SegmentScan.of(file), false);
+            return new Content(file, SegmentScan.of(file), false, null);
         }
         Sectors.Scan sectors = Sectors.scan(file, number);
         hasBadSector = !sectors.isReusable();
@@ -160,7 +170,8 @@ final class Segment {
         return new Content(
                 records,
                 sectors.isDamaged() ? new SegmentScan(scan.starts(), SegmentScan.Tail.DAMAGED) : scan,
-                !sectors.isUsed());
+                !sectors.isUsed(),
+                badBlock);
     }
 
     /** Fails unless all that was synced is still sound. Gives how many bytes it read. */

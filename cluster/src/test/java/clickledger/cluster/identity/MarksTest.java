@@ -81,6 +81,19 @@ class MarksTest {
         }
     }
 
+    @Test
+    void anUnreadableLastBlockThatAMarkCoversIsDamageAndStaysAsItIs() {
+        b.append();
+        String path = b.data.paths(SEGMENTS).getLast();
+        b.data.makeBlocksUnreadable(path, b.data.sizeBytes(path) - b.data.tearBytes(), 1);
+
+        assertThat(b.restart()).isNotEqualTo(voter);
+        assertThat(b.identity.takeDamage(SHARD).orElseThrow()).contains("Input/output error");
+
+        b.data.makeBlocksUnreadable(path.replace("/log/", "/log.retired/1/"), 0, 0);
+        assertThat(b.restart()).isEqualTo(voter);
+    }
+
     /** A count with no run id. */
     @Test
     void aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut() {

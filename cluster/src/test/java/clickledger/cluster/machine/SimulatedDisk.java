@@ -44,6 +44,7 @@ public final class SimulatedDisk implements Disk {
     private long replacements;
     private long uncachedBytesRead;
     private boolean off;
+    private boolean tearsFailReads;
     private int tearBytes = SECTOR_BYTES;
     private long freeBytes = FREE_BYTES;
     private Predicate<String> failsRead = _ -> false;
@@ -83,7 +84,12 @@ public final class SimulatedDisk implements Disk {
      */
     public void cutPower() {
         files.values().removeIf(file -> !file.named && random.nextBoolean());
-        files.forEach((path, file) -> file.cutPower(random, path.endsWith(".v2") ? tearBytes : 0));
+        files.forEach((path, file) -> file.cutPower(random, path.endsWith(".v2") ? tearBytes : 0, tearsFailReads));
+    }
+
+    /** From now on a block that a power cut spoils gives EIO, if its file has another. */
+    public void makeTearsUnreadable() {
+        tearsFailReads = true;
     }
 
     public void setTearBytes(int bytes) {
@@ -127,6 +133,12 @@ public final class SimulatedDisk implements Disk {
     /** Likewise, but only for uncached reads that go past the offset. */
     public void makeUnreadableFrom(String path, long offset) {
         files.get(path).readableBytes = offset;
+    }
+
+    /** Likewise, but only for uncached reads that touch so many {@link #tearBytes blocks} from the offset on. None mends the file. */
+    public void makeBlocksUnreadable(String path, long offset, int blocks) {
+        files.get(path).badFrom = offset;
+        files.get(path).badTo = offset + (long) blocks * tearBytes;
     }
 
     public long uncachedBytesRead() {
@@ -260,7 +272,8 @@ public final class SimulatedDisk implements Disk {
     public byte[] readUncached(String path, long offset, int maxLength) throws IOException {
         SimulatedFile file = readable(path);
         byte[] bytes = file.read(offset, maxLength);
-        if (offset + bytes.length > file.readableBytes) {
+        if (offset + bytes.length > file.readableBytes
+                || Math.max(offset, file.badFrom) < Math.min(offset + bytes.length, file.badTo)) {
             throw new UnreadableException(path, "Input/output error");
         }
         uncachedBytesRead += bytes.length;

@@ -30,6 +30,11 @@ final class SimulatedFile {
     /** Uncached reads that go past this offset fail. */
     long readableBytes = Long.MAX_VALUE;
 
+    /** Reads that touch the bytes from here up to {@link #badTo} fail. */
+    long badFrom;
+
+    long badTo;
+
     /** Whether its name is durable. */
     boolean named;
 
@@ -130,8 +135,9 @@ final class SimulatedFile {
      * Keeps all, some or none of the sectors that were not synced, and any length from the synced one on.
      *
      * @param tornBytes the size of a block that it may spoil, with whatever was synced in it, or 0
+     * @param failsReads whether such a block then gives EIO
      */
-    void cutPower(RandomGenerator random, int tornBytes) {
+    void cutPower(RandomGenerator random, int tornBytes, boolean failsReads) {
         int writeEnd = writtenTo;
         writtenTo = lastSyncTo;
         int syncedSize = unsyncedFrom + syncedTail.length;
@@ -156,6 +162,10 @@ final class SimulatedFile {
                 int block = random.nextInt(unsyncedFrom, Math.min(size, writeEnd)) / tornBytes * tornBytes;
                 int end = Math.min(size, block + tornBytes);
                 tear(block, end, before, random);
+                if (failsReads && size > tornBytes) {
+                    badFrom = block;
+                    badTo = end;
+                }
                 int from = Math.max(block, unsyncedFrom);
                 System.arraycopy(bytes, from, before, from - unsyncedFrom, end - from);
             }

@@ -80,7 +80,7 @@ public final class DirectFile extends OutputStream {
     public static byte[] read(FileChannel file, int blockBytes, long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         try (Arena arena = Arena.ofConfined()) {
-            int pieceBytes = Math.min(PIECE_BYTES, wholeBlocks(length + blockBytes, blockBytes));
+            int pieceBytes = Math.min(PIECE_BYTES, wholeBlocks((int) (offset % blockBytes) + length, blockBytes));
             ByteBuffer piece = arena.allocate(pieceBytes, blockBytes).asByteBuffer();
             for (int done = 0; done < length; ) {
                 int skipped = (int) ((offset + done) % blockBytes);
