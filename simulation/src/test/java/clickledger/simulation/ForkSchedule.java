@@ -310,28 +310,53 @@ final class ForkSchedule {
     }
 
     void drainTheWitness(Consumer<Node> beforeItReturns) {
-        putBackMachine(() -> {
-            witness.crash();
-            world.network().heal();
-            Node heir = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
-            heir.start();
-            inspector.ask(ShardId.CONTROL, new RosterChange.Assign(witness.id(), Roster.Duty.DRAINED));
-            await(
-                    "the witness votes no more",
-                    () -> world.groups().stream()
-                            .allMatch(group -> group.leaders().stream()
-                                    .flatMap(leader -> leader.report().stream())
-                                    .anyMatch(report -> !report.voters().contains(witness.id()))));
-            beforeItReturns.accept(witness);
-            witness.start();
-            await(
-                    "its replicas are gone",
-                    () -> witness.dataDisk()
-                            .paths("click-\\d+/(?!log\\.(dropped|aside)/).*")
-                            .isEmpty());
-            witness.setDiskLow(false);
-            witness.dataDisk().setFull(false);
-        });
+        putBackMachine(() -> drain(beforeItReturns));
+    }
+
+    /** The same, with a lost day in the witness's archive. What lists that day is unreadable for good, if it is set aside. */
+    boolean drainTheWitnessAndLose(String list) {
+        fork(
+                () -> {
+                    write();
+                    time.advanceTo(time.nowMs() + 50 * HOUR_MS);
+                    await(
+                            "the witness has closed a day",
+                            () -> !witness.dataDisk()
+                                    .paths("click-0/files/manifest-.*")
+                                    .isEmpty());
+                    inspector.ask(ShardId.click(0), new SaveCheckpoint());
+                    scheduler.runFor(3000);
+                },
+                () -> drain(_ -> {}));
+        awaitReturn();
+        List<String> lists = witness.dataDisk().paths("click-0/log\\.aside/\\d+/" + list);
+        witness.expectDiskErrors();
+        lists.forEach(witness.dataDisk()::makeUnreadable);
+        audit();
+        return !lists.isEmpty();
+    }
+
+    private void drain(Consumer<Node> beforeItReturns) {
+        witness.crash();
+        world.network().heal();
+        Node heir = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
+        heir.start();
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(witness.id(), Roster.Duty.DRAINED));
+        await(
+                "the witness votes no more",
+                () -> world.groups().stream()
+                        .allMatch(group -> group.leaders().stream()
+                                .flatMap(leader -> leader.report().stream())
+                                .anyMatch(report -> !report.voters().contains(witness.id()))));
+        beforeItReturns.accept(witness);
+        witness.start();
+        await(
+                "its replicas are gone",
+                () -> witness.dataDisk()
+                        .paths("click-\\d+/(?!log\\.(dropped|aside)/).*")
+                        .isEmpty());
+        witness.setDiskLow(false);
+        witness.dataDisk().setFull(false);
     }
 
     private void putBackMachine(Runnable whileTheWitnessIsAway) {
@@ -341,17 +366,25 @@ final class ForkSchedule {
 
     /** @param provably whether two more writes follow, so that one is sure to be lost, and is shown to have been committed */
     private void fork(Runnable whileTheWitnessIsAway, boolean provably) {
+        fork(
+                () -> {
+                    for (int more = provably ? 2 : 0; more > 0; more--) {
+                        writers.sendAttempts(List.of(
+                                new Attempt("lost" + more, 1, 1, world.spec().createdAtMs(), 1000, null)));
+                        await("a write is confirmed", writers::allAnswered);
+                    }
+                },
+                whileTheWitnessIsAway);
+    }
+
+    private void fork(Runnable endOfTheLosingHistory, Runnable whileTheWitnessIsAway) {
         awaitReady(world.nodes());
         write();
         world.network().isolate(behind);
         SimulatedDisk oldData = forgetful.dataDisk().copy();
         SimulatedDisk oldConfig = forgetful.configDisk().copy();
         write();
-        for (int more = provably ? 2 : 0; more > 0; more--) {
-            writers.sendAttempts(
-                    List.of(new Attempt("lost" + more, 1, 1, world.spec().createdAtMs(), 1000, null)));
-            await("a write is confirmed", writers::allAnswered);
-        }
+        endOfTheLosingHistory.run();
         world.network().heal();
         world.network().isolate(witness);
         inspector.check(

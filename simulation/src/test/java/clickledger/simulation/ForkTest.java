@@ -98,6 +98,14 @@ class ForkTest {
         run(Math.ceilDiv(SCHEDULES, 5), ForkSchedule::drainTheWitness);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "files/manifest-.*"})
+    void alsoIfWhatListsTheDrainedWitnessesArchiveStaysUnreadable(String list) {
+        LongAdder harmed = new LongAdder();
+        run(Math.ceilDiv(SCHEDULES, 5), schedule -> harmed.add(schedule.drainTheWitnessAndLose(list) ? 1 : 0));
+        assertThat(harmed.sum()).as("schedules that had set such a list aside").isPositive();
+    }
+
     /** Only in some schedules does the leader's log begin too late to tell. */
     @Test
     void alsoIfTheDrainedWitnessIsLowOnDisk() {

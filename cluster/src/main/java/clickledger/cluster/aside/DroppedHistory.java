@@ -8,6 +8,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
 import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
@@ -20,14 +21,11 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +55,10 @@ final class DroppedHistory {
     private Set<String> unlisted = Set.of();
     private long lastTerm = Long.MAX_VALUE;
     private boolean isOneLog = true;
+    private boolean mayMixHistories;
+
+    /** Of those that a list has named so far. */
+    private long oldestSegment = Long.MAX_VALUE;
 
     DroppedHistory(Disk disk, Drop drop, Quarantine.Replicas replicas) throws IOException {
         this.disk = disk;
@@ -65,9 +67,7 @@ final class DroppedHistory {
         for (String name : disk.list(drop.path())) {
             String path = drop.path() + "/" + name;
             switch (name) {
-                case DropFolders.CHECKPOINT ->
-                    addArchive(
-                            ShardFolder.readCheckpoint(disk, path).orElseThrow().checkpoint());
+                case DropFolders.CHECKPOINT -> addArchive(path);
                 case DropFolders.LOG -> files.add(() -> readLog(path));
                 case DropFolders.RESCUED -> files.add(() -> readRescued(path));
                 case DropFolders.RESCUED_IN_PLACE -> files.add(() -> readRescued(DropFolders.rescuedOf(drop.shard())));
@@ -89,6 +89,7 @@ final class DroppedHistory {
             Source<Optional<Span>> record = records.removeLast();
             Optional<Span> span = record.read();
             if (span.isPresent()) {
+                span.get().files().forEach(name -> oldestSegment = Math.min(oldestSegment, segmentOf(name)));
                 return Optional.of(new Found(span.get(), () -> record.read().orElseThrow()));
             }
         }
@@ -98,6 +99,11 @@ final class DroppedHistory {
     /** False for what release 0.3.0 had rescued, which may be the last entries of several logs. */
     boolean isOneLog() {
         return isOneLog;
+    }
+
+    /** Whether it has come to files that nothing lists. The replica may have copied some of those from the history that won. */
+    boolean mayMixHistories() {
+        return mayMixHistories;
     }
 
     /** Of its last entry, once that has been read. It is the highest number if that is unknown. */
@@ -126,44 +132,67 @@ final class DroppedHistory {
         return disk.read(path).orElseThrow(() -> new NoSuchFileException(disk.describe(path)));
     }
 
-    private void addArchive(Checkpoint checkpoint) {
+    private void addArchive(String checkpointPath) throws IOException {
+        Checkpoint checkpoint;
+        try {
+            checkpoint = ShardFolder.readCheckpoint(disk, checkpointPath)
+                    .orElseThrow()
+                    .checkpoint();
+        } catch (DamagedFileException e) {
+            files.add(() -> restWithoutLists(e));
+            return;
+        }
         for (Function<FileStore, List<byte[]>> group : scanner.orElseThrow().archive(checkpoint, null)) {
             files.add(() -> {
                 try (Disk.Store store = disk.openStore(drop.path() + "/" + DropFolders.FILES)) {
                     return group.apply(store).stream().map(record -> decoded(() -> record));
+                } catch (DamagedFileException e) {
+                    return restWithoutLists(e);
                 }
             });
         }
     }
 
+    /** In place of a damaged checkpoint or manifest, and of all lists before it. A control shard's rows are in no such files. */
+    private Stream<Source<Optional<Span>>> restWithoutLists(DamagedFileException damage) throws IOException {
+        List<Source<Optional<Span>>> rest = spansOf(fileNames());
+        if (rest.isEmpty()) {
+            throw damage;
+        }
+        files.clear();
+        return rest.stream();
+    }
+
     /** The files stand in for their records, so that segments which have none keep their place in the order. */
     private void addUnlisted() throws IOException {
-        NavigableMap<Long, List<String>> segments = new TreeMap<>();
-        List<String> names = disk.list(drop.path() + "/" + DropFolders.FILES);
+        List<String> names = fileNames();
         unlisted = Set.copyOf(names);
-        for (String name : names) {
-            // An inherited row is its storer's to keep.
-            if (ArchiveNames.isStoredBy(drop.shard(), name)) {
-                ArchiveNames.segmentOf(name)
-                        .ifPresent(number -> segments.computeIfAbsent(number, _ -> new ArrayList<>())
-                                .add(name));
-            }
-        }
         files.addFirst(() -> {
             if (names.isEmpty()) {
                 throw new Refusal(
                         Refusal.Code.UNAVAILABLE, "the list of its archive files is damaged, and they are missing");
             }
-            return segments.values().stream().map(segment -> () -> readUnlisted(segment));
+            return spansOf(names).stream();
         });
     }
 
-    private Optional<Span> readUnlisted(List<String> names) throws IOException {
-        SortedMap<String, byte[]> contents = new TreeMap<>();
-        for (String name : names) {
-            contents.put(name, readFile(name));
-        }
-        return scanner.orElseThrow().unlisted(contents);
+    private List<String> fileNames() throws IOException {
+        return disk.list(drop.path() + "/" + DropFolders.FILES);
+    }
+
+    /** Each file is a span, since two of one segment may be of different histories. An inherited row is its storer's to keep. */
+    private List<Source<Optional<Span>>> spansOf(List<String> names) {
+        mayMixHistories = true;
+        return names.stream()
+                .filter(name -> ArchiveNames.isStoredBy(drop.shard(), name) && segmentOf(name) < oldestSegment)
+                .sorted(Comparator.comparingLong(DroppedHistory::segmentOf))
+                .<Source<Optional<Span>>>map(name -> () -> scanner.orElseThrow().unlisted(name, readFile(name)))
+                .toList();
+    }
+
+    /** The highest number if the file is no segment's. */
+    private static long segmentOf(String name) {
+        return ArchiveNames.segmentOf(name).orElse(Long.MAX_VALUE);
     }
 
     private Stream<Source<Optional<Span>>> readLog(String path) throws IOException {

@@ -170,7 +170,7 @@ final class MissingRows {
             alike.addFirst(missing);
             if (presence == Presence.SAME_END) {
                 // Damage may hide that the entries before these were replaced.
-                hasFoundAll = alike.size() == CONCLUSIVE_ENDS || history.hasDamage();
+                hasFoundAll = (alike.size() == CONCLUSIVE_ENDS && !history.mayMixHistories()) || history.hasDamage();
             } else {
                 alike.reversed().forEach(spans::addFirst);
                 alike.clear();

@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,9 +41,8 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
     }
 
     @Override
-    public Optional<Span> unlisted(SortedMap<String, byte[]> files) {
-        return Optional.of(
-                new Scanned(visitor -> files.forEach((name, content) -> format.scan(name, content, visitor)), true));
+    public Optional<Span> unlisted(String name, byte[] content) {
+        return Optional.of(new Scanned(visitor -> format.scan(name, content, visitor), true));
     }
 
     @Override
@@ -117,7 +115,6 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
             note(position, RowSearch.mark(stampMs, verdict.clickId()), List.of(verdict.verdictId()));
         }
 
-        /** A segment's attempts come before its verdicts, whatever their positions. */
         private void note(long position, long mark, List<String> verdictId) {
             rows++;
             if (position >= end) {

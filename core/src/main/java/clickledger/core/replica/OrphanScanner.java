@@ -3,7 +3,6 @@ package clickledger.core.replica;
 import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +84,8 @@ public interface OrphanScanner {
     /** Nothing for a record that is no write. A record is a log's command, or one that {@link #archive} gave. */
     Optional<Span> decode(byte[] record);
 
-    /** The rows in the files of one segment of the archive, by their names, when the checkpoint that listed them is lost. */
-    default Optional<Span> unlisted(SortedMap<String, byte[]> files) {
+    /** The rows in one file of a segment of the archive, when what listed it is lost. */
+    default Optional<Span> unlisted(String name, byte[] content) {
         return Optional.empty();
     }
 
