@@ -385,6 +385,30 @@ class OffloadSimulationTest {
                 .isEqualTo(script.disks.get("near").list("archive"));
     }
 
+    @Test
+    void anyOneLostObjectShowsWithinOneRoundOfChecks() throws IOException {
+        offloadSomeDays();
+        SimulatedDisk far = script.disks.get("far");
+        List<String> objects = far.paths("(archive|ledger-\\d+)/[^/]*");
+        int daysAndRuns = far.paths("ledger-\\d+/[^/]*").size()
+                + script.world
+                        .node(1)
+                        .dataDisk()
+                        .paths("click-\\d+/files/manifest-.*")
+                        .size();
+        for (int i = 0; i < objects.size(); i += Math.ceilDiv(objects.size(), 8)) {
+            far.delete(objects.get(i));
+            Offloader leader = script.newOffloader();
+            for (int checks = 0; checks < daysAndRuns; checks++) {
+                leader.spotCheck();
+            }
+
+            assertThat(script.state().stores()).as(objects.get(i)).containsExactly("near");
+            script.offloadAll();
+            assertThat(far.exists(objects.get(i))).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"attempts-", "manifest-"})
     void aFileThatAllReplicasHaveLostKeepsNoOtherFromBeingOffloaded(String kind) throws IOException {

@@ -263,6 +263,8 @@ class BucketTest {
             store.download("a/whole", file, content);
             assertThat(content.size()).isEqualTo(20 * piece.length);
             assertThat(store.list("a")).containsExactly("whole");
+            assertThat(store.list("a", "wh")).containsExactly("whole");
+            assertThat(store.list("a", "x")).isEmpty();
             assertThat(store.sizeBytes("a/abandoned")).isEqualTo(-1);
             assertThat(store.putIfAbsent("first", new byte[] {1})).isTrue();
             assertThat(store.putIfAbsent("first", new byte[] {2})).isFalse();

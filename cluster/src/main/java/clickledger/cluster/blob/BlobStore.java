@@ -54,6 +54,11 @@ public interface BlobStore extends AutoCloseable {
     /** What follows the prefix and a slash in any key, up to the next slash, sorted. The prefix of all keys is {@code ""}. */
     List<String> list(String prefix) throws IOException;
 
+    /** Only those that begin so. */
+    default List<String> list(String prefix, String nameStart) throws IOException {
+        return list(prefix).stream().filter(name -> name.startsWith(nameStart)).toList();
+    }
+
     /** Gives an object an unused key, even if the store is full. A crash may leave it under both. */
     void move(String from, String to) throws IOException;
 

@@ -177,20 +177,27 @@ public final class S3BlobStore implements BlobStore {
 
     @Override
     public List<String> list(String prefix) throws IOException {
+        return list(prefix, "");
+    }
+
+    @Override
+    public List<String> list(String prefix, String nameStart) throws IOException {
         String start = full(prefix.isEmpty() ? "" : prefix + "/");
         return call(
                 prefix,
-                () -> s3
-                        .listObjectsV2Paginator(
-                                list -> list.bucket(bucket).prefix(start).delimiter("/"))
-                        .stream()
-                        .flatMap(page -> Stream.concat(
-                                page.contents().stream().map(S3Object::key),
-                                page.commonPrefixes().stream().map(CommonPrefix::prefix)))
-                        .map(key -> key.substring(start.length()).replace("/", ""))
-                        .filter(name -> !name.isEmpty())
-                        .sorted()
-                        .toList());
+                () ->
+                        s3
+                                .listObjectsV2Paginator(list -> list.bucket(bucket)
+                                        .prefix(start + nameStart)
+                                        .delimiter("/"))
+                                .stream()
+                                .flatMap(page -> Stream.concat(
+                                        page.contents().stream().map(S3Object::key),
+                                        page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                                .map(key -> key.substring(start.length()).replace("/", ""))
+                                .filter(name -> !name.isEmpty())
+                                .sorted()
+                                .toList());
     }
 
     @Override

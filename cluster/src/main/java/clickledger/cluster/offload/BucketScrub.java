@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -24,13 +25,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads both copies of every offloaded file, and replaces a bad one by the other, or by a replica's if one is left. So it also fills
- * a new bucket. It goes by the checkpoints, and believes no listing. For one thread, and its calls block.
+ * a new bucket. It goes by the checkpoints, and takes a listing only for a hint. For one thread, and its calls block.
  */
 final class BucketScrub {
     static final long FILL_STEP_BYTES = 1L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(BucketScrub.class);
     private static final int SPOTS_A_DAY = 4;
+
+    /** A day's, at one a minute. */
+    private static final int CHECKS_A_ROUND = 1440;
+
     private static final long REST_MS = Duration.ofDays(30).toMillis();
 
     /** What a file counts for at least, since it costs requests. */
@@ -46,6 +51,9 @@ final class BucketScrub {
     private List<Listed> sampled = List.of();
 
     private Offloaded sampledCover = Offloaded.NONE;
+
+    /** The place in {@link #sampled} that was checked last. */
+    private int turn = -1;
 
     BucketScrub(ReplicaFiles replicas, OffloadStores stores) {
         this.replicas = replicas;
@@ -71,8 +79,8 @@ final class BucketScrub {
     }
 
     /**
-     * Asks both buckets for a few files by chance, and for some of the oldest, which a rule for expiry takes first. A bucket that
-     * lacks one has probably lost more, so it is filled again.
+     * Looks in both buckets for the next few days and runs, so that {@link #CHECKS_A_ROUND} calls come round to all. It also asks for
+     * some of the oldest files, which a rule for expiry takes first. A bucket that lacks one has probably lost more, so it is filled again.
      */
     Offloaded spotCheck(Offloaded state, RandomGenerator random) throws IOException {
         Offloaded cover = Offloaded.NONE.atLeast(state);
@@ -83,31 +91,53 @@ final class BucketScrub {
         if (sampled.isEmpty()) {
             return state;
         }
-        for (Listed listed : List.of(sampled.getFirst(), sampled.get(random.nextInt(sampled.size())))) {
-            for (FileRef file : someOf(listed, random)) {
-                List<String> lacking = stores.lacking(listed.shard(), file);
-                boolean isKnown =
-                        lacking.size() == stores.each().size() && (state.scrub().mayOmitLost() || state.isLost(file));
-                if (!lacking.isEmpty() && !isKnown) {
-                    LOG.warn("{} has lost {}, so all its files are checked", lacking.getFirst(), file.name());
-                    return state.refilling(lacking.getFirst());
-                }
-            }
+        if (turn < 0) {
+            // Leaders that each last only a while would otherwise all check the same.
+            turn = random.nextInt(sampled.size());
         }
-        return state;
+        Listed oldest = sampled.getFirst();
+        Optional<String> lacking = firstLacking(state, oldest.shard(), someOf(filesOf(oldest), random));
+        for (int due = Math.ceilDiv(sampled.size(), CHECKS_A_ROUND); due > 0 && lacking.isEmpty(); due--) {
+            turn = (turn + 1) % sampled.size();
+            Listed next = sampled.get(turn);
+            List<FileRef> files = filesOf(next);
+            List<FileRef> asked = new ArrayList<>(someOf(files, random));
+            if (CheckpointPart.isPart(next.file())) {
+                asked.addAll(stores.unlisted(files));
+            }
+            lacking = firstLacking(state, next.shard(), asked);
+        }
+        return lacking.map(state::refilling).orElse(state);
     }
 
-    private List<FileRef> someOf(Listed listed, RandomGenerator random) throws IOException {
+    /** The address of a bucket that denies one of the files, unless that is known to be lost in both. */
+    private Optional<String> firstLacking(Offloaded state, ShardId shard, List<FileRef> files) throws IOException {
+        for (FileRef file : files) {
+            List<String> lacking = stores.lacking(shard, file);
+            boolean isKnown =
+                    lacking.size() == stores.each().size() && (state.scrub().mayOmitLost() || state.isLost(file));
+            if (!lacking.isEmpty() && !isKnown) {
+                LOG.warn("{} has lost {}, so all its files are checked", lacking.getFirst(), file.name());
+                return Optional.of(lacking.getFirst());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<FileRef> filesOf(Listed listed) throws IOException {
         try {
-            List<FileRef> files = new ArrayList<>(
-                    CheckpointPart.isPart(listed.file())
-                            ? replicas.namedBy(listed.shard(), listed.file())
-                            : List.of(listed.file()));
-            Collections.shuffle(files, random);
-            return files.subList(0, Math.min(files.size(), SPOTS_A_DAY));
+            return CheckpointPart.isPart(listed.file())
+                    ? replicas.namedBy(listed.shard(), listed.file())
+                    : List.of(listed.file());
         } catch (FileNotFoundException _) {
             return List.of();
         }
+    }
+
+    private static List<FileRef> someOf(List<FileRef> files, RandomGenerator random) {
+        List<FileRef> shuffled = new ArrayList<>(files);
+        Collections.shuffle(shuffled, random);
+        return shuffled.subList(0, Math.min(files.size(), SPOTS_A_DAY));
     }
 
     private Offloaded.Scrub pass(Offloaded state, Set<Offloaded.LostFile> lost, long nowMs, long bytes)

@@ -113,6 +113,11 @@ public final class OffloadStore {
         return receipt.isPresent() && blobs().sizeBytes(receipt.get().objectKey(shard)) == file.sizeBytes();
     }
 
+    /** The names of its archive files that begin so. */
+    List<String> listArchive(String nameStart) throws IOException {
+        return blobs().list(Receipt.ARCHIVE, nameStart);
+    }
+
     /** Whether it has a receipt for the file, and gives all its bytes. */
     boolean gives(ShardId shard, FileRef file) throws IOException {
         Optional<Receipt> receipt = receipt(shard, file);

@@ -2,13 +2,19 @@ package clickledger.cluster.files.offload;
 
 import clickledger.cluster.blob.S3BlobStore;
 import clickledger.cluster.config.Settings;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +49,23 @@ public record OffloadStores(List<OffloadStore> each) {
             }
         }
         return lacking;
+    }
+
+    /** Those archive files that a bucket doesn't list. It takes a request for each thousand. */
+    public List<FileRef> unlisted(List<FileRef> files) throws IOException {
+        Map<String, List<FileRef>> groups = files.stream()
+                .collect(Collectors.groupingBy(
+                        file -> ArchiveNames.startOfItsThousand(file.name()), TreeMap::new, Collectors.toList()));
+        Set<FileRef> unlisted = new LinkedHashSet<>();
+        for (Map.Entry<String, List<FileRef>> group : groups.entrySet()) {
+            for (OffloadStore store : each) {
+                Set<String> names = Set.copyOf(store.listArchive(group.getKey()));
+                group.getValue().stream()
+                        .filter(file -> !names.contains(file.name()))
+                        .forEach(unlisted::add);
+            }
+        }
+        return List.copyOf(unlisted);
     }
 
     /** Reads both copies through, and replaces a bad one by the other. It says no if neither is sound. */

@@ -22,6 +22,7 @@ import java.util.List;
 @Format(value = "offload.receipt", since = 3)
 public record Receipt(FileRef file, String sha256, List<String> pieces) {
     static final int PIECE_BYTES = 1 << 20;
+    static final String ARCHIVE = "archive";
 
     /** Passes the source's bytes on, and throws {@link DamagedFileException} unless they have the file's size and CRC. */
     public static Receipt of(FileRef file, BlobStore.Source source, OutputStream into) throws IOException {
@@ -62,7 +63,7 @@ public record Receipt(FileRef file, String sha256, List<String> pieces) {
 
     /** Click shards share one, so a child finds what it has inherited. */
     private static String folderOf(ShardId shard) {
-        return shard.kind() == ShardId.Kind.CLICK ? "archive/" : shard + "/";
+        return shard.kind() == ShardId.Kind.CLICK ? ARCHIVE + "/" : shard + "/";
     }
 
     private static final class Hashes extends OutputStream {

@@ -78,6 +78,12 @@ public final class ArchiveNames {
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
+    /** How the names of its table's files begin for a thousand segments, its own among them. It is the whole name of any other file. */
+    public static String startOfItsThousand(String name) {
+        Matcher matcher = NAME.matcher(name);
+        return matcher.matches() ? name.substring(0, matcher.end(1) - 3) : name;
+    }
+
     /** Whether an archive file's name ends with the start of this SHA-256. */
     public static boolean hasHash(String name, String sha256) {
         return name.endsWith("-" + sha256.substring(0, HASH_DIGITS) + FileStore.ARCHIVE_SUFFIX);
