@@ -27,14 +27,14 @@ All rules are ways to learn the least F:
 
 **1 and 3.** A live click needs T within 5 minutes of the present. So while any sender is over 17.5 h behind, no T suits both, and how long that lasts is up to that sender.
 We delay. The stated time is 15 minutes, plus a minute for each step, plus what the slowest backlog needs to get within 17.5 h.
-A steady hundredth of day-old clicks is a backlog that never gains, so [it still holds the time](../bugs/2027-01-07-old-clicks-hold-the-pull.md) until an operator confirms it.
+A steady hundredth of day-old clicks is a backlog that never gains. [It holds the time for a day](../bugs/2027-01-07-old-clicks-hold-the-pull.md), so 1 holds for a sender that gains 30 minutes a day.
 
 **1 and 2, with no operator.** A sink that resumes at its committed offset sends the outage's backlog, in order, from just after the gap. That looks like a replay that is going well, and following it
 makes the gap too old before anybody has rewound the sink. So with an old snapshot only the operator moves the time, a step for each word. The word names a time, so its repeat moves nothing.
 
 ## Options
 
-The first five were run through the model below.
+The first five, and the hold of a day, were run through the model below.
 
 | option | result |
 |---|---|
@@ -44,6 +44,7 @@ The first five were run through the model below.
 | Fronts, with repeats counted as clicks | 4 of 40 stall, and all three cases of one long request |
 | Fronts, and no repeats | All pass. **Built** |
 | End any hold after 15 minutes | It was tried in an earlier round, and lost 2,597 clicks of a backlog with a rush in it. A backfill can now save them, but only if the sender kept what was rejected |
+| End a hold that has gained under 30 minutes in a day | Passes the model, and a backlog that falls behind for half of each day. **Built** |
 | Store what a leap made too old as a backfill | The only way out of the conflict of 1 and 3, since it widens the 24 h to 14 days. But an `ingest` token would then bill old clicks, rules would meet backfills that nobody announced, and a backlog of billions would take the path that searches history. That is a feature, with its own checks to pass |
 
 ## The model

@@ -37,6 +37,9 @@ final class ClockCatchUp {
     /** The same for a few clicks, whose only proof is that no others come. */
     private static final long LONGEST_SILENCE_MS = 15 * 60_000;
 
+    /** A node that is offered no clicks for so long may have lost its leads, and then can't see a backlog. */
+    private static final long BLIND_AFTER_MS = 15_000;
+
     private static final long NONE = Long.MIN_VALUE;
 
     private final boolean local;
@@ -51,6 +54,12 @@ final class ClockCatchUp {
     /** The event times that must stay valid. */
     private final RecentLows keptValid = new RecentLows(STEP_EVERY_MS);
 
+    private final HeldTime held = new HeldTime();
+
+    /** Older clicks have held the time for too long, and no longer do. */
+    private long awaitedFromOffsetMs = NONE;
+
+    private long offeredAtMs;
     private long goalOffsetMs = NONE;
     private long longestWaitMs = LONGEST_WAIT_MS;
     private long tenthOffsetMs = NONE;
@@ -73,12 +82,14 @@ final class ClockCatchUp {
                 continue;
             }
             offered = true;
+            offeredAtMs = elapsedMs;
             long hash = earlyClicks.hash(attempts);
             boolean early = timeMs > nowMs + MAX_AHEAD_MS;
             if (!early && !taken.add(hash)) {
                 continue;
             }
-            if (!early && timeMs >= nowMs - MAX_AGE_MS && timeMs < latestMs - MAX_STEP_MS) {
+            boolean isAwaited = timeMs >= nowMs - MAX_AGE_MS && timeMs - elapsedMs >= awaitedFromOffsetMs;
+            if (!early && isAwaited && timeMs < latestMs - MAX_STEP_MS) {
                 old.add(timeMs, elapsedMs);
                 oldOffered = true;
             }
@@ -112,8 +123,16 @@ final class ClockCatchUp {
 
     /** Gives the cluster time's new offset, which is not past the wall clock's unless the old one is. */
     long step(long offsetMs, long wallOffsetMs, long elapsedMs) {
+        if (elapsedMs - offeredAtMs > BLIND_AFTER_MS) {
+            return offsetMs;
+        }
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
         long nextMs = Math.max(offsetMs, Math.min(goalMs, farthestMs(offsetMs, elapsedMs) - elapsedMs));
+        if (nextMs < goalMs && held.isTooLong(nextMs, elapsedMs)) {
+            // Only those that hold it now, since a backlog that does gain may be a little ahead of them.
+            awaitedFromOffsetMs = nextMs - MAX_STEP_MS + 2 * DISORDER_MS;
+            held.clear();
+        }
         if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS && tenthOffsetMs <= nextMs + MAX_AHEAD_MS) {
             // The clicks that still wait were less than a tenth, and now count anew.
             clear();
@@ -131,6 +150,8 @@ final class ClockCatchUp {
     /** Call it while there is no lag. */
     void caughtUp() {
         taken.clear();
+        held.clear();
+        awaitedFromOffsetMs = NONE;
         if (!local) {
             clear();
         }

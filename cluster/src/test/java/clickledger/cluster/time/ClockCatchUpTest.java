@@ -7,13 +7,13 @@ import static clickledger.cluster.time.Clocks.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.Clocks.Answer;
-import clickledger.testkit.KnownIssue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class ClockCatchUpTest {
     private static final long ROUND_MS = 12 * SECOND;
+
+    /** Short enough for a round to see the clicks since the last as recent. */
+    private static final long BUSY_ROUND_MS = 9 * SECOND;
 
     enum Senders {
         BUSY,
@@ -215,19 +218,90 @@ class ClockCatchUpTest {
         assertIsRightAgain();
     }
 
-    /** Unlike a backlog, they never catch up. */
+    /** Unlike a backlog, they never catch up. The shard has a new term every five hours. */
     @ParameterizedTest
-    @CsvSource({"false, 1430", "false, 1500", "false, 2880", "true, 1500"})
-    @KnownIssue(failsWith = "the time is held back")
-    void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood(boolean local, long ageMinutes) {
+    @CsvSource({
+        "false, 1200, 0",
+        "false, 1430, 0",
+        "false, 1500, 0",
+        "false, 2880, 0",
+        "true, 1500, 0",
+        "false, 1500, 20"
+    })
+    void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood(boolean local, long ageMinutes, long jitterMinutes) {
         clocks = Clocks.running(3, local);
         clocks.outage(3 * DAY);
-        clocks.run(HOUR, () -> clocks.box(1).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMinutes * MINUTE : 0))));
-        assertThat(unsent).isEmpty();
+        clocks.roundMs = BUSY_ROUND_MS;
+        SplittableRandom random = new SplittableRandom(1);
+        clocks.run(DAY + HOUR, () -> {
+            clocks.box(1).term = clocks.trueMs / (5 * HOUR);
+            offerBesideLiveClicks(1, () -> ageMinutes * MINUTE + random.nextLong(jitterMinutes * MINUTE + 1));
+        });
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 
-    /** For its first hour it is offered just what the test above is, so no rule passes both. */
+    /** Its sender falls behind in each day's twelve busy hours, and gains an hour a day in all. */
+    @Test
+    void aBacklogThatGainsOnlyOverWholeDaysLosesNothing() {
+        long[] ageMs = {1500 * MINUTE};
+        clocks.outage(3 * DAY);
+        clocks.roundMs = BUSY_ROUND_MS;
+        long startMs = clocks.trueMs;
+        clocks.run(9 * DAY, () -> {
+            ageMs[0] += (clocks.trueMs - startMs) % DAY < 12 * HOUR ? BUSY_ROUND_MS / 12 : -BUSY_ROUND_MS / 6;
+            rejected += Collections.frequency(offerBesideLiveClicks(1, () -> ageMs[0]), Answer.REJECTED);
+        });
+        assertThat(rejected).isZero();
+        assertIsRightAgain();
+    }
+
+    /** When the steady share is given up, the backlog is four hours ahead of it. */
+    @Test
+    void aSlowBacklogOutlastsASteadyShareThatIsGivenUp() {
+        long[] ageMs = {2 * DAY};
+        clocks.outage(3 * DAY);
+        clocks.roundMs = BUSY_ROUND_MS;
+        clocks.run(8 * DAY, () -> {
+            ageMs[0] -= BUSY_ROUND_MS / 6;
+            offerBesideLiveClicks(1, () -> 2 * DAY);
+            rejected += Collections.frequency(offerBesideLiveClicks(1, () -> ageMs[0]), Answer.REJECTED);
+            rejected +=
+                    Collections.frequency(clocks.box(1).offer(clocks.trueMs - ageMs[0] - 6 * HOUR), Answer.REJECTED);
+        });
+        assertThat(rejected).isZero();
+        assertIsRightAgain();
+    }
+
+    @Test
+    void daysWithNoClicksDoNotCountAgainstABacklog() {
+        clocks.outage(3 * DAY);
+        clocks.roundMs = BUSY_ROUND_MS;
+        clocks.run(20 * MINUTE, () -> offerBesideLiveClicks(1, () -> 2 * DAY));
+        clocks.run(2 * DAY);
+
+        assertThat(clocks.box(1).errorMs()).isLessThan(-DAY);
+        clocks.run(
+                HOUR,
+                () -> rejected += Collections.frequency(offerBesideLiveClicks(1, () -> 2 * DAY), Answer.REJECTED));
+        assertThat(rejected).isZero();
+    }
+
+    /** It has seen the live clicks, and sees the backlog no more. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasLostItsLeadsDoesNotPullPastABacklog(boolean local) {
+        clocks = Clocks.running(3, local);
+        clocks.outage(3 * DAY);
+        for (int node : List.of(1, 2)) {
+            clocks.run(
+                    20 * MINUTE,
+                    () -> rejected +=
+                            Collections.frequency(offerBesideLiveClicks(node, () -> 2 * DAY), Answer.REJECTED));
+        }
+        assertThat(rejected).as("lost clicks").isZero();
+    }
+
+    /** Only the rest tells it from a steady share. */
     @Test
     void aBacklogThatGainsNothingForAnHourStillLosesNothing() {
         long[] ageMs = {1500 * MINUTE};
@@ -274,6 +348,11 @@ class ClockCatchUpTest {
             }
         }
         assertThat(rejected).isZero();
+    }
+
+    /** A tenth of the clicks are old. */
+    private List<Answer> offerBesideLiveClicks(int node, LongSupplier ageMs) {
+        return clocks.box(node).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMs.getAsLong() : 0)));
     }
 
     private void restartWithClocksThreeDaysAhead() {
