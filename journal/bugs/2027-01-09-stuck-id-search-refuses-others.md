@@ -12,6 +12,6 @@ Neither was built.
 **Result.** With the finder's script, the other token got only 200 in two runs, and waited at most 1.4 s in each. In the control run it waited 0.4 s. The script is deleted.
 On three nodes that were all restarted, with 100 senders of 200 stuck rows a request, it again got only 200 and waited at most 1.9 s, in one run. The stuck rows were confirmed within 15 s.
 
-**What remains,** by reading. Ordinary clicks' searches run one at a time. So the repeat of another id, for which a void waits though it has a click, is `retry` until the long search ends.
+The repeats of other ids for which a void waits still had to wait; [that is fixed too](2027-01-09-stuck-id-delays-awaited-repeats.md).
 
 **Test.** `JoinedSearchTest`. The simulation's senders now accept such an answer, but only for an id that has had a void.

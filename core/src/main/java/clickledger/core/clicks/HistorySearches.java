@@ -11,8 +11,8 @@ import java.util.function.Function;
 
 /** Runs the searches of a shard's history that writes need, off the loop. Their callers take turns, a step at a time. */
 final class HistorySearches {
-    /** A search has one step waiting, and its owner bounds how long it is wanted. */
-    private static final FairQueue.Limits TURNS = new FairQueue.Limits(3, 2, 4, Long.MAX_VALUE);
+    /** A search has one step waiting. A caller has at most ten searches and its sweeps, and each one's owner bounds how long it is wanted. */
+    private static final FairQueue.Limits TURNS = new FairQueue.Limits(3, 2, 12, Long.MAX_VALUE);
 
     private final IdIndex ids;
     private final Loop loop;

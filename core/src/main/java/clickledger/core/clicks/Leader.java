@@ -229,7 +229,7 @@ final class Leader {
         context.loop().whenDone(lineageLookups.find(asker, targets), (reads, failure) -> {
             if (failure != null) {
                 if (mayPart && write instanceof Pending.Attempts attempts) {
-                    storeOtherIds(attempts, targets, failure);
+                    storeOtherIds(attempts, lineageLookups.toBlame(targets), failure);
                 } else {
                     write.answer().completeExceptionally(refusalOfSearch(failure, write.rows()));
                 }

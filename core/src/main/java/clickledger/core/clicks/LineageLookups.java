@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A leader's searches for the lineages of ids. All who ask the same share one. On the loop only. */
 final class LineageLookups {
+    /** Most take milliseconds, and are for other senders than the one whose id takes minutes. */
+    private static final int SEARCHES_AT_ONCE = 4;
+
     private final IdIndex ids;
     private final ClickMachine machine;
     private final SharedSearches<LineageSearch.Target, LineageRead> searches;
@@ -22,7 +25,12 @@ final class LineageLookups {
         this.ids = ids;
         this.machine = machine;
         searches = new SharedSearches<>(
-                steps, loop, machine::stampMs, targets -> new LineageSearch(targets, machine.stampMs()), null);
+                steps,
+                loop,
+                machine::stampMs,
+                targets -> new LineageSearch(targets, machine.stampMs()),
+                null,
+                SEARCHES_AT_ONCE);
     }
 
     /** Goes on from what the replica has read before. */
@@ -47,6 +55,13 @@ final class LineageLookups {
             }
             return reads;
         });
+    }
+
+    /** Of the targets of a request that got no answer, those that held it up. The others are worth asking for at once. */
+    List<LineageSearch.Target> toBlame(List<LineageSearch.Target> targets) {
+        List<LineageSearch.Target> overdue =
+                targets.stream().filter(searches::isOverdue).toList();
+        return overdue.isEmpty() ? targets : overdue;
     }
 
     void stop(Refusal why) {

@@ -31,7 +31,7 @@ final class SharedSearches<T, A> {
     /** Leaves a second of the gateway's four for storing. */
     private static final long WAIT_MS = 3000;
 
-    /** A request in a hurry waits for no search that has run this long. */
+    /** A request in a hurry waits for no question that has been open this long. */
     private static final long HURRIED_MS = 1000;
 
     /** A sender that is silent for so long has given up. */
@@ -106,6 +106,10 @@ final class SharedSearches<T, A> {
             return isFresh() || (isSequel && answer == null);
         }
 
+        boolean isOverdue() {
+            return answer == null && loop.elapsedMs() - beganMs >= HURRIED_MS;
+        }
+
         boolean isAbandoned() {
             return loop.elapsedMs() - askedMs > WANTED_MS;
         }
@@ -122,42 +126,41 @@ final class SharedSearches<T, A> {
         }
 
         boolean hasWaitedEnough() {
-            long nowMs = loop.elapsedMs();
-            return nowMs - asker.sinceMs() >= WAIT_MS
-                    || (asker.isHurried()
-                            && asked.stream()
-                                    .anyMatch(one -> one.answer == null && nowMs - one.line.beganMs >= HURRIED_MS));
+            return loop.elapsedMs() - asker.sinceMs() >= WAIT_MS
+                    || (asker.isHurried() && asked.stream().anyMatch(Sought::isOverdue));
         }
     }
 
     /** An author's single voids don't wait for its files of thousands. */
     private record LineName(String author, boolean isLarge) {}
 
-    /** Runs one search at a time. The questions that come meanwhile share the next, and so the reads of their ids. */
+    /** The questions that come during a search share the next, and so the reads of their ids. */
     private final class Line {
         final LineName name;
         final Set<Sought> next = new LinkedHashSet<>();
-        final List<Sought> running = new ArrayList<>();
+        int searches;
         long beganMs;
 
         Line(LineName name) {
             this.name = name;
         }
 
-        void begin() {
-            running.clear();
-            running.addAll(next);
-            next.clear();
-            if (running.isEmpty()) {
-                lines.remove(name);
-                return;
+        void beginIfDue() {
+            boolean isDue = searches == 0 || (searches < searchesAtOnce && loop.elapsedMs() - beganMs >= LOOK_MS);
+            if (isDue && !next.isEmpty()) {
+                List<Sought> running = new ArrayList<>(next);
+                next.clear();
+                searches++;
+                beganMs = loop.elapsedMs();
+                List<T> targets =
+                        running.stream().map(one -> one.question.target()).toList();
+                step(newSearch.apply(targets), running);
+            } else if (searches == 0) {
+                lines.remove(name, this);
             }
-            beganMs = loop.elapsedMs();
-            List<T> targets = running.stream().map(one -> one.question.target()).toList();
-            step(newSearch.apply(targets));
         }
 
-        private void step(SteppedSearch<T, A> search) {
+        private void step(SteppedSearch<T, A> search, List<Sought> running) {
             loop.whenDone(steps.run(name.author(), search::step), (found, failure) -> {
                 for (Sought one : running) {
                     if (failure != null) {
@@ -170,11 +173,12 @@ final class SharedSearches<T, A> {
                 }
                 running.removeIf(one -> one.isDropped || one.answer != null);
                 if (running.isEmpty()) {
-                    begin();
+                    searches--;
+                    beginIfDue();
                 } else {
                     search.keepOnly(
                             running.stream().map(one -> one.question.clickId()).collect(toSet()));
-                    step(search);
+                    step(search, running);
                 }
                 answerWaiters();
             });
@@ -183,6 +187,7 @@ final class SharedSearches<T, A> {
 
     private final Function<List<T>, SteppedSearch<T, A>> newSearch;
     private final @Nullable Sequel<T, A> sequel;
+    private final int searchesAtOnce;
     private final Loop loop;
     private final LongSupplier stampMs;
     private final HistorySearches steps;
@@ -199,13 +204,18 @@ final class SharedSearches<T, A> {
     private long heldBytes;
     private boolean isLooking;
 
-    /** @param sequel replaces a question that has grown too old. With none, it is asked anew */
+    /**
+     * @param sequel replaces a question that has grown too old. With none, it is asked anew
+     * @param searchesAtOnce in one line. With more than one, later questions pass a slow search, and share fewer reads
+     */
     SharedSearches(
             HistorySearches steps,
             Loop loop,
             LongSupplier stampMs,
             Function<List<T>, SteppedSearch<T, A>> newSearch,
-            @Nullable Sequel<T, A> sequel) {
+            @Nullable Sequel<T, A> sequel,
+            int searchesAtOnce) {
+        this.searchesAtOnce = searchesAtOnce;
         this.sequel = sequel;
         this.steps = steps;
         this.loop = loop;
@@ -234,7 +244,7 @@ final class SharedSearches<T, A> {
                 asked.add(one);
             }
         }
-        lines.values().stream().filter(line -> line.running.isEmpty()).toList().forEach(Line::begin);
+        beginSearches();
         lookLater();
         // An author's own questions may be what fills its share, so it can always take their answers.
         if (asked.size() == questions.size() && asked.stream().allMatch(one -> one.answer != null)) {
@@ -250,11 +260,21 @@ final class SharedSearches<T, A> {
         return waiter.answers;
     }
 
+    /** Whether the question with this key has been open for longer than a request in a hurry waits. */
+    boolean isOverdue(Object key) {
+        Sought one = sought.get(key);
+        return one != null && one.isOverdue();
+    }
+
     /** Ends all searches, and refuses the requests that wait for them. */
     void stop(Refusal why) {
         List.copyOf(sought.values()).forEach(this::drop);
         kept.clear();
         endWaits(_ -> true).forEach(waiter -> waiter.answers.completeExceptionally(why));
+    }
+
+    private void beginSearches() {
+        List.copyOf(lines.values()).forEach(Line::beginIfDue);
     }
 
     private Sought replace(@Nullable Sought old, String author, Question<T> question, boolean isLarge) {
@@ -327,6 +347,7 @@ final class SharedSearches<T, A> {
 
     private void look() {
         isLooking = false;
+        beginSearches();
         endWaits(Waiter::hasWaitedEnough).forEach(waiter -> waiter.answers.completeExceptionally(stillSearching()));
         sought.values().stream().filter(Sought::isAbandoned).toList().forEach(this::drop);
         kept.values().removeIf(Sought::isAbandoned);

@@ -83,7 +83,8 @@ final class VoidLookups {
                 loop,
                 stampMs,
                 targets -> new NearClicks(targets, stampMs.getAsLong() + FRESH_MS, ids.nextPosition()),
-                VoidLookups::sequel);
+                VoidLookups::sequel,
+                1);
     }
 
     /**

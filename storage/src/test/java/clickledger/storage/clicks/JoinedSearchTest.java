@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node joins the requests of many tokens in one message, and one of its ids may need a long search. */
 class JoinedSearchTest {
@@ -27,8 +29,7 @@ class JoinedSearchTest {
     @BeforeEach
     void aVoidWaitsOnAnIdWithManyAttempts() {
         shard.store(Collections.nCopies(500, STUCK).toArray(Attempt[]::new));
-        shard.store(new Verdict(
-                "v", "stuck", Verdict.Action.VOID, null, START_MS, "analyst", 99L, null, ClickRules.VERSION));
+        shard.store(foreignVoid("stuck"));
     }
 
     @Test
@@ -59,6 +60,46 @@ class JoinedSearchTest {
         assertThat(shard.netClicks()).isEqualTo(4);
     }
 
+    /** The other id comes while the long search runs, and needs one of its own. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "5000, false", "0, true", "5000, true"})
+    void theRepeatOfAnotherIdForWhichAVoidWaitsPassesALongSearch(long afterMs, boolean inOneMessage) {
+        Attempt other = click("other");
+        shard.store(other);
+        shard.store(foreignVoid("other"));
+        restartAfterABackfill(30_000);
+        shard.send(LoneShard.request(List.of(STUCK)));
+        shard.loop().run(50 + afterMs);
+        shard.loop().delaySearches(20);
+
+        if (inOneMessage) {
+            assertThat(shard.store(STUCK, other)).containsExactly(EARLY, DUPLICATE);
+        } else {
+            assertThat(shard.store(other)).containsExactly(DUPLICATE);
+        }
+        shard.loop().run(30_000);
+        assertThat(shard.store(STUCK)).containsExactly(DUPLICATE);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    /** Both have a backfilled attempt and come in one message, so one search reads all their attempts. */
+    @Test
+    void anIdWithFewAttemptsIsReadBeforeOneWithMany() {
+        LoneShard large = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 100_000));
+        Attempt other = click("other");
+        large.store(other, STUCK);
+        for (int request = 0; request < 50; request++) {
+            large.store(Collections.nCopies(10_000, STUCK).toArray(Attempt[]::new));
+        }
+        large.store(STUCK.backfilledAs("outage"), other.backfilledAs("outage"));
+        large.store(foreignVoid("stuck"), foreignVoid("other"));
+        large.settle();
+        large.restart();
+        large.loop().delaySearches(250);
+
+        assertThat(large.store(STUCK, other)).containsExactly(EARLY, DUPLICATE);
+    }
+
     @Test
     void aQuickSearchPutsNothingOff() {
         restartAfterABackfill(100);
@@ -79,6 +120,11 @@ class JoinedSearchTest {
         shard.settle();
         shard.restart();
         shard.loop().delaySearches(searchMs);
+    }
+
+    /** It is of another advertiser than the click, and so waits. */
+    private static Verdict foreignVoid(String clickId) {
+        return new Verdict("v", clickId, Verdict.Action.VOID, null, START_MS, "analyst", 99L, null, ClickRules.VERSION);
     }
 
     private static Attempt click(String clickId) {

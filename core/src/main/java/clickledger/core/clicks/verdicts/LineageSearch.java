@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads ids up to the end of the history: first whether they have a backfilled attempt, and then the {@link Lineage} of those that do. */
 public final class LineageSearch implements SteppedSearch<LineageSearch.Target, LineageRead> {
+    private static final long MANY_ROWS = 10_000;
+
     /** The search goes on from what is known, if that can answer the question. */
     public record Target(Lineage.Question question, LineageRead known) {
         Target(Lineage.Question question) {
@@ -143,8 +145,9 @@ public final class LineageSearch implements SteppedSearch<LineageSearch.Target, 
     @Override
     public Map<Target, LineageRead> step(IdHistory current) {
         // Those that have a lineage wait for the others, and those that begin again for those that go on, so that they
-        // share a sweep.
-        Comparator<Reader> order = Comparator.<Reader, Boolean>comparing(reader -> reader.lineage != null)
+        // share a sweep. None shares that of an id with many attempts, which would be slow.
+        Comparator<Reader> order = Comparator.<Reader, Boolean>comparing(reader -> reader.rowsRead >= MANY_ROWS)
+                .thenComparing(reader -> reader.lineage != null)
                 .thenComparingLong(reader -> -reader.position);
         Reader first = Collections.min(readers, order);
         List<Reader> abreast = readers.stream()
