@@ -10,8 +10,11 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.TermScope;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,9 @@ final class DoneRules {
     /** The rules whose voids are there as long as the rows of {@link #watched} are. */
     private final Set<Long> compared = new HashSet<>();
 
+    /** For each rule whose comparison has failed, when it last did. Those go last, since a failure ends the round. */
+    private final Map<Long, Long> failedAtMs = new HashMap<>();
+
     private @Nullable Pass watched;
     private long nowMs;
 
@@ -54,6 +60,7 @@ final class DoneRules {
 
     void changed(long id) {
         compared.remove(id);
+        failedAtMs.remove(id);
     }
 
     void stop() {
@@ -86,7 +93,10 @@ final class DoneRules {
                 && !stored.work().voidsFrom().isEmpty();
     }
 
-    /** The new ends are read before the old are checked, so that no loss falls between the two. */
+    /**
+     * The new ends are read before the old are checked, so that no loss falls between the two. Old ends that can't be
+     * read count as lost, since they may stay so.
+     */
     private CompletableFuture<?> watchEnds(ClickLogs logs) {
         return logs.ends()
                 .thenCompose(ends -> {
@@ -94,6 +104,7 @@ final class DoneRules {
                     return logs.passAfter(Pass.beforeFirst(logs.map()), ClickLogs.positions(ends), nowMs);
                 })
                 .thenCompose(next -> (watched == null ? completedFuture(false) : logs.haveRowsOf(watched))
+                        .exceptionally(_ -> false)
                         .thenAccept(isWhole -> {
                             if (!isWhole) {
                                 compared.clear();
@@ -106,14 +117,24 @@ final class DoneRules {
         List<Stored> due = done.stream()
                 .filter(stored ->
                         mayLoseVoids(stored) && !compared.contains(stored.rule().id()))
+                .sorted(Comparator.comparingLong(
+                        stored -> failedAtMs.getOrDefault(stored.rule().id(), Long.MIN_VALUE)))
                 .limit(RULES_A_ROUND)
                 .toList();
         CompletableFuture<?> inTurn = completedFuture(Done.DONE);
         for (Stored stored : due) {
-            inTurn = inTurn.thenCompose(_ -> logs.haveRowsOf(stored.work().pass()))
+            inTurn = inTurn.thenCompose(_ -> hasItsVoids(logs, stored))
                     .thenCompose(isWhole -> decide(logs, stored, isWhole));
         }
         return inTurn;
+    }
+
+    private CompletableFuture<Boolean> hasItsVoids(ClickLogs logs, Stored stored) {
+        return logs.haveRowsOf(stored.work().pass()).whenComplete((_, failure) -> {
+            if (failure != null) {
+                failedAtMs.put(stored.rule().id(), logs.context().loop().elapsedMs());
+            }
+        });
     }
 
     /** One loss may reach any number of rules, so each waits until no other is being applied, or retracted. */

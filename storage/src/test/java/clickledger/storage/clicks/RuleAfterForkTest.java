@@ -9,6 +9,7 @@ import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
@@ -26,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,9 +44,15 @@ class RuleAfterForkTest {
     private LoneShard serving = loser;
     private int clicks;
 
+    /** The marks at these positions are in a lost file. */
+    private LongPredicate isUnreadable = _ -> false;
+
     private final LoneControl control = new LoneControl(loser.spec()) {
         @Override
         public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
+            if (request instanceof Search.ReadMarks(List<Long> positions) && isUnreadable.test(positions.getFirst())) {
+                return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "a file is lost"));
+            }
             return to.kind() == ShardId.Kind.CLICK
                     ? CompletableFuture.completedFuture(serving.call(request))
                     : noPeer();
@@ -106,6 +114,38 @@ class RuleAfterForkTest {
         assertThat(winner.netClicks()).as("the clicks whose voids were lost").isZero();
         assertThat(outcome().voidedClicks()).isOne();
         assertThat(outcome().state()).isEqualTo(Rule.State.DONE);
+    }
+
+    /** The first rule's mark is at position 3, the second's at 4, and the log was last watched at 5. */
+    @ParameterizedTest
+    @CsvSource({"3", "5"})
+    void soItDoesThoughAnotherMarkCannotBeRead(long unreadable) {
+        long laterMs = START_MS + 3 * DAY_MS;
+        for (LoneShard shard : List.of(loser, winner)) {
+            shard.store(new Attempt("first", OTHER, 1, START_MS, 5, null));
+            shard.store(new Attempt("second", WATCHED, 1, START_MS, 5, null));
+            shard.advanceTo(laterMs);
+        }
+        ClickFilter other = new ClickFilter(OTHER, null, null, START_MS, START_MS + DAY_MS);
+        control.ask(new RuleRequests.Create("other", new RuleTerms(other, null, null, null), "ann"));
+        control.loop().run(5000);
+        create(null);
+        loser.store(new Attempt("lost", 3, 1, laterMs, 5, null));
+        control.loop().run(8000);
+        assertThat(loser.call(new Search.ReadEnd()).position()).isEqualTo(5);
+
+        winner.store(IntStream.range(0, 9)
+                .mapToObj(n -> new Attempt("later" + n, 3, 1, laterMs, 5, null))
+                .toArray(Attempt[]::new));
+        isUnreadable = position -> position == unreadable;
+        serving = winner;
+        control.loop().run(30_000);
+
+        assertThat(winner.call(new Search.SelectVerdicts(
+                                null, 0, winner.call(new Search.ReadEnd()).position(), 20))
+                        .verdicts())
+                .as("the voids that were stored again")
+                .anyMatch(row -> row.verdict().clickId().equals("second"));
     }
 
     @ParameterizedTest
