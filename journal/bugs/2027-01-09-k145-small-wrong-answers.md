@@ -13,11 +13,13 @@ K145. **Found by** the independent checks of billing and of clients and connecto
 | `feed` wouldn't start if its file was renamed after a crash between two pages | `FeedFile.resume` looked for it only if a page was under way | It goes on if a file in the folder has the mark's length and checksum | `FeedFileTest` |
 | The product's own `credits.csv` and list of left voids were refused where a value had a backslash | `Dialect.OWN_HEADERS` lacked both | It has them | `FileReadingTest` |
 
-## The ninth has no safe fix
+## The ninth has a safe fix only for a time in the future
 
-`void --retract` leaves a row's earlier void that had a wrong time and found no click. It lists that void and exits with 1, though the manual said that it withdraws those from before a correction.
+`void --retract` left a row's earlier void that had a wrong time and found no click. It listed that void and exited with 1, though the manual said that it withdraws those from before a correction.
 
-The command can't tell that from a right void. Say a file names an id at one time, for a click that has yet to be backfilled, and later names the same id at another time, for another click. It is then cut down
+For a time in the past, the command can't tell that from a right void. Say a file names an id at one time, for a click that has yet to be backfilled, and later names the same id at another time, for another click. It is then cut down
 to the second row and retracted. The cluster has the same verdicts, and the command the same file, as after a correction. Withdrawing the first void would bill a fraudulent click with exit code 0.
-Leaving it costs a second command, with `--all` or the printed list. So the behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case.
-The check's script `small_file_faults.py` still reports this one.
+Leaving it costs a second command, with `--all` or the printed list. So that behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case. It demands the opposite of what a test of the correction would, on the same input, so there is no `@KnownIssue` test.
+
+The argument was first taken to cover all times, but the check's script gives one two days ahead. A void that is over 24 h 10 min ahead of its own stamp can take no click that had happened when it was sent, so it is
+a mistake whatever the file once said. `--retract` now withdraws such a void of its file. `VoidFilesTest.aRetractionTakesTheVoidFromBeforeATimeInTheFutureWasCorrected` failed without that.

@@ -202,6 +202,19 @@ class VoidFilesTest {
         assertThat(clicksOf(116)).isOne();
     }
 
+    /** No click that had happened can have been meant by that time. */
+    @Test
+    void aRetractionTakesTheVoidFromBeforeATimeInTheFutureWasCorrected() throws IOException {
+        storeAt(NOW, 9116, "misdated");
+        run("void", file("misdated.csv", "click_id,event_time", "misdated,2027-01-09T15:00:00Z"));
+        String corrected = file("misdated.csv", "click_id,event_time", "misdated," + NOW);
+        run("void", corrected).succeeded();
+
+        run("void", "--retract", corrected).succeeded();
+
+        assertThat(clicksOf(9116)).isOne();
+    }
+
     @Test
     void anOldClickWithNoTimeFailsEachTimeUntilTheFileIsMended() throws IOException {
         for (int time = 0; time < 2; time++) {

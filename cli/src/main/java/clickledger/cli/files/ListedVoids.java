@@ -1,5 +1,10 @@
 package clickledger.cli.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.client.ClickLedgerClient;
+import clickledger.core.model.ClickRules;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +30,18 @@ record ListedVoids(
     /** Repeats are listed only among so many of an id's first verdicts. */
     static final int MAX_WITH_REPEATS = 100;
 
-    /** {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found. */
+    /**
+     * {@code eventTime} and {@code advertiserId} are what the void gave, and {@code clickEventTime} is of the click that it found.
+     * Only a list that was {@link #read} by itself has {@code receivedAt}.
+     */
     record Listed(
             String verdictId,
             String author,
             @Nullable String state,
             @Nullable Instant eventTime,
             @Nullable Long advertiserId,
-            @Nullable Instant clickEventTime) {
+            @Nullable Instant clickEventTime,
+            @Nullable Instant receivedAt) {
 
         private static Listed of(JsonNode verdict) {
             String advertiser = verdict.required("advertiser_id").stringValue(null);
@@ -42,11 +51,23 @@ record ListedVoids(
                     verdict.path("state").stringValue(null),
                     time(verdict, "event_time"),
                     advertiser == null ? null : Long.valueOf(advertiser),
-                    time(verdict, "click_event_time"));
+                    time(verdict, "click_event_time"),
+                    time(verdict, "received_at"));
+        }
+
+        boolean waits() {
+            return "waiting".equals(state);
+        }
+
+        /** Whether its time is so far ahead that it can take no click which had happened when it was sent. */
+        boolean namesTheFuture() {
+            return eventTime != null
+                    && receivedAt != null
+                    && eventTime.isAfter(receivedAt.plusMillis(ClickRules.MAX_AHEAD_MS + ClickRules.HORIZON_MS));
         }
 
         boolean standsOrWaits() {
-            return "standing".equals(state) || "waiting".equals(state);
+            return "standing".equals(state) || waits();
         }
 
         boolean isWithdrawn() {
@@ -60,6 +81,11 @@ record ListedVoids(
         boolean isOfARule() {
             return author.startsWith("rule:");
         }
+    }
+
+    /** It blocks. */
+    static ListedVoids read(ClickLedgerClient client, String clickId) {
+        return of(client.get("/v1/verdicts?click_id=" + URLEncoder.encode(clickId, UTF_8)));
     }
 
     static ListedVoids of(JsonNode answer) {

@@ -128,7 +128,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
                         + requireNonNull(row.ids()).stem());
     }
 
-    /** The void with the row's verdict id, and those that its file gave the same click while the row read otherwise. */
+    /** The void with the row's verdict id, and those that its file gave the same click, or a time in the future, while the row read otherwise. */
     private List<Listed> voidsOfRow(ClickLedgerClient client, VerdictRow row, ListedVoids listed) {
         VerdictIds ids = row.ids();
         if (ids == null) {
@@ -139,8 +139,16 @@ final class Retraction implements Upload.Kind<VerdictRow> {
                 .filter(given -> !row.hasDefaultId() || listed.sendersOf(given).contains(sender))
                 .toList();
         Instant click = ofFile.stream().allMatch(row::names) ? null : clickOf(client, row, ofFile);
+        List<String> misdated = ofFile.stream().anyMatch(given -> given.waits() && !row.names(given))
+                ? ListedVoids.read(client, listed.clickId()).voids().stream()
+                        .filter(given -> given.waits() && given.namesTheFuture())
+                        .map(Listed::verdictId)
+                        .toList()
+                : List.of();
         return ofFile.stream()
-                .filter(given -> row.names(given) || (click != null && click.equals(given.clickEventTime())))
+                .filter(given -> row.names(given)
+                        || (click != null && click.equals(given.clickEventTime()))
+                        || misdated.contains(given.verdictId()))
                 .toList();
     }
 

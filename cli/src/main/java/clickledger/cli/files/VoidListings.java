@@ -1,12 +1,9 @@
 package clickledger.cli.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.core.replica.Refusal;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -116,9 +113,7 @@ final class VoidListings implements AutoCloseable {
 
     private void readSingly(ClickLedgerClient client, Asked asked) {
         try {
-            asked.answer()
-                    .complete(ListedVoids.of(
-                            client.get("/v1/verdicts?click_id=" + URLEncoder.encode(asked.clickId(), UTF_8))));
+            asked.answer().complete(ListedVoids.read(client, asked.clickId()));
         } catch (RuntimeException failure) {
             retryOrFail(client, List.of(asked), failure);
         }
