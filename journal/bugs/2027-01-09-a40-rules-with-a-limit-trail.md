@@ -2,12 +2,21 @@
 
 A40. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
-**How it shows.** Over tens of millions of clicks, late ones delay its voids by minutes, where the manual promises seconds. Past 500,000 bursts it fails. The review did not run it.
+**How it shows.** Over tens of millions of clicks, late ones delay its voids by minutes, where the manual promised seconds. Past 500,000 bursts over its limit it fails. No bill is wrong, and `checked_through` shows the delay.
 
-**Cause.** The review did not trace it.
+**Cause.** A rule keeps only the bursts that are over its limit, and a count for each of 2^24 hash buckets. If a new click's bucket is crowded, `BurstCounter.countEarlier` asks the shards for the earlier clicks of its burst.
+A shard can search only by a range of event time, so it reads every click from the oldest such burst's minute to the newest's, 16,384 to a request. One late click beside a timely one thus costs all the clicks between them.
+If the burst is over the limit, `Sweep` reads them once more to void it. A pass is one piece, so the timely clicks' voids wait too.
 
-The manual now states both. The failure is a stated limit, with a clear error.
+**No fix was built.** These were weighed, by reasoning:
 
-**Suggested fix,** not tried. Measure the delay, and trace it.
+| option | why it doesn't do |
+|---|---|
+| Search only the minutes that have such a burst | It helps while they are few. Once a count has needed [slices](2027-01-08-limit-rule-fails-on-harmless-clicks.md), all buckets are crowded, and the brief's 1,250 late clicks a second reach all 360 minutes in each pass |
+| More buckets, or exact counts | They grow with the clicks, 2 billion a day, in the heap of the control shard's leader |
+| Void timely bursts first | A rule's logged place is one position in each log, and the late clicks' voids would trail all the more |
+| An index by minute, ad and source on each click shard | It would do, but is a new stored format that every click pays for |
 
-**Test.** None yet.
+**The failure** is a stated limit. It keeps a rule from ending each leader in turn for lack of memory. The error names it, the preview fails alike, and the voids so far stand.
+
+**Test.** `RuleMemoryTest.aLateClickDoesNotHaveAllClicksSinceItsMinuteReadAgain`, expected to fail.

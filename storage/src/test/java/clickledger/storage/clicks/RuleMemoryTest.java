@@ -21,6 +21,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,12 +44,17 @@ class RuleMemoryTest {
     private final LoneShard shard = LoneShard.onManualClock();
     private CompletableFuture<Done> lastStepOfPreviews = CompletableFuture.completedFuture(Done.DONE);
 
+    private final List<Search.SumClicks> sums = new ArrayList<>();
+
     private final LoneControl control =
             new LoneControl(shard.spec(), ControlReplica.factory(Map.of(), HEAP_BYTES, null)) {
                 @Override
                 public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
                     if (to.kind() != ShardId.Kind.CLICK) {
                         return noPeer();
+                    }
+                    if (request instanceof Search.SumClicks sum) {
+                        sums.add(sum);
                     }
                     return request instanceof Search.SumClicks sum && sum.voidApart()
                             ? lastStepOfPreviews.thenApply(_ -> shard.call(request))
@@ -108,6 +114,27 @@ class RuleMemoryTest {
         create(1);
 
         assertThat(outcome(1).voidedClicks()).isEqualTo(30);
+    }
+
+    /** Each of the two clicks takes its burst past the limit, and the second comes an hour late. */
+    @Test
+    @KnownIssue(failsWith = "the searches that read the clicks between")
+    void aLateClickDoesNotHaveAllClicksSinceItsMinuteReadAgain() {
+        shard.store(new Attempt("old", 1, 1, START_MS - 3_600_000, 5, null));
+        bursts(1, 100, 1);
+        shard.store(new Attempt("new", 1, 2, START_MS + 60_000, 5, null));
+        create(1);
+        sums.clear();
+
+        shard.store(
+                new Attempt("timely", 1, 2, START_MS + 60_000, 5, null),
+                new Attempt("late", 1, 1, START_MS - 3_600_000, 5, null));
+        control.loop().run(2000);
+
+        assertThat(outcome(1).voidedClicks()).isEqualTo(4);
+        assertThat(sums)
+                .as("the searches that read the clicks between")
+                .noneMatch(sum -> sum.fromPosition() <= 1 && sum.filter().matchesTime(START_MS));
     }
 
     /** Each round has more harmless bursts in crowded buckets than fit, and takes some of the earlier ones past the limit. */
