@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /** A real S3 server on loopback, with one bucket and static credentials. */
-final class Minio implements AutoCloseable {
+public final class Minio implements AutoCloseable {
     private static final String KEY = "testkey";
     private static final String SECRET = "testsecret123";
 
@@ -20,7 +20,7 @@ final class Minio implements AutoCloseable {
     private final int port = Ports.free();
     private Process server;
 
-    Minio(Path folder) throws IOException {
+    public Minio(Path folder) throws IOException {
         this.folder = folder;
         Files.createDirectories(folder.resolve("data/bills"));
         start();
@@ -50,7 +50,7 @@ final class Minio implements AutoCloseable {
     }
 
     /** {@code path} is the bucket and the prefix. */
-    String url(String path) throws IOException {
+    public String url(String path) throws IOException {
         return url(path, SECRET);
     }
 

@@ -8,9 +8,12 @@ import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.backup.Minio;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cluster.blob.S3BlobStore;
+import clickledger.cluster.config.BucketUrl;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
@@ -25,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +207,48 @@ class FixtureTest {
     }
 
     @Test
+    void aKilledClusterOfFormatVersion4KeepsItsSeedsLinksAndMarkedCursors() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("format-4-mended"), NOW)) {
+            clickledger("status --wait --dir", folder).succeeded();
+            // The rest needs the node whose tail conflicted, and the one that has noted a copy.
+            cluster.local().node(2).kill();
+
+            for (String prefix : List.of("first", "other", "second", "tail", "after")) {
+                assertThat(duplicates(cluster, prefix, 300)).as(prefix).isEqualTo(300);
+            }
+            assertThat(duplicates(cluster, "lost", 60)).isZero();
+            assertTheSealedDayIsUnchanged(cluster);
+
+            // Other; second, less the one whose void a link decided; tail; after; lost.
+            assertTheOpenDayBills(cluster, 300 + 299 + 300 + 300 + 60);
+            assertTheReaderGoesOn(cluster, "feed.json", "/v1/feed?limit=10000", "entries");
+            assertTheReaderGoesOn(cluster, "spend.json", "/v1/spend?day=2027-01-05&limit=10000", "ads");
+            assertTheRollsStayedWhereTheyWere(cluster, folder.resolve("export"));
+        }
+    }
+
+    @Test
+    void aPrunedBucketWithNumberedFilesIsRestored() throws IOException {
+        unpack("format-4-mended");
+
+        try (Minio minio = new Minio(folder.resolve("minio"))) {
+            String url = minio.url("bills");
+            Path objects = folder.resolve("bucket");
+            try (S3BlobStore bucket = new S3BlobStore(BucketUrl.parse(url));
+                    Stream<Path> files = Files.walk(objects)) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    bucket.put(objects.relativize(file).toString(), Files.readAllBytes(file));
+                }
+            }
+            try (ManualCluster cluster = restore(url, NOW)) {
+                assertTheSealedDayIsUnchanged(cluster);
+                assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
+                assertTheOpenDayBills(cluster, 300 + 300);
+            }
+        }
+    }
+
+    @Test
     void aKilledClusterOfFormatVersion1LeavesThatVersionAndDropsItsUncommittedVoid() throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack("format-1-undone"), NOW)) {
             clickledger("status --wait --dir", folder).succeeded();
@@ -356,6 +402,26 @@ class FixtureTest {
         assertTheWaitingVoidAndTheRuleStillHold(cluster);
     }
 
+    /** The page that a reader saved, and all that follows its cursor, are what a new reader gets. */
+    private void assertTheReaderGoesOn(ManualCluster cluster, String savedPage, String path, String field) {
+        JsonNode saved = JsonMapper.shared().readTree(folder.resolve(savedPage));
+        List<JsonNode> rows =
+                readOn(cluster, path, saved.required("next_cursor").stringValue(), field);
+        assertThat(rows).isNotEmpty();
+        saved.required(field).forEach(rows::add);
+
+        assertThat(rows).containsExactlyInAnyOrderElementsOf(readOn(cluster, path, "", field));
+    }
+
+    private static List<JsonNode> readOn(ManualCluster cluster, String path, String cursor, String field) {
+        JsonNode page = cluster.node(1).read(cursor.isEmpty() ? path : path + "&cursor=" + cursor);
+        List<JsonNode> rows = new ArrayList<>(page.required(field).values());
+        if (!page.required("caught_up").asBoolean()) {
+            rows.addAll(readOn(cluster, path, page.required("next_cursor").stringValue(), field));
+        }
+        return rows;
+    }
+
     private static void assertIsBackfilled(ManualCluster cluster, String name, int count, String time) {
         assertThat(cluster.store("/v1/backfill?name=again", clicks(name, count, Instant.parse(time)))
                         .required("duplicate")
@@ -378,14 +444,12 @@ class FixtureTest {
     }
 
     private ManualCluster restore(Instant completeThrough) throws IOException {
+        return restore(folder.resolve("backup").toString(), completeThrough);
+    }
+
+    private ManualCluster restore(String from, Instant completeThrough) throws IOException {
         Path restored = folder.resolve("restored");
-        clickledger(
-                        "restore --nodes 1 --set memory.heap=512m --from",
-                        folder.resolve("backup"),
-                        "--dir",
-                        restored,
-                        "--port",
-                        Ports.free())
+        clickledger("restore --nodes 1 --set memory.heap=512m --from", from, "--dir", restored, "--port", Ports.free())
                 .succeeded();
         LocalCluster local = LocalCluster.open(restored);
         return killedOnFailure(local, () -> {
