@@ -12,4 +12,4 @@ A download hands its empty pieces to `ReplyWriter`, which ends it if the connect
 
 **Not chosen.** Telling every streaming exchange that its client's input has ended. That would cut off a client that closes its half and goes on reading, which works today.
 
-**Tests.** `SendingIssuesTest.aPageOfCreditsEndsNearTheRoomThatItReserved` and `AbandonedDownloadTest`, which failed before. Both scripts pass on real nodes.
+**Tests.** `OddRowsTest.aPageOfCreditsEndsNearTheRoomThatItReserved` and `AbandonedDownloadTest`, which failed before. Both scripts pass on real nodes.

@@ -397,6 +397,7 @@ class BackupAndRestoreTest {
         // A checkpoint lists the first, which names the second.
         for (String name : List.of("manifest-" + SEALED_DAY, "attempts-click-0-0000000000")) {
             assertDamageChangesNothing(out, name, backups, "--dir", out, "--port", port);
+            assertARepeatKeepsItsFiles(out.resolve("node-1"), name);
         }
 
         Path data = out.resolve("data");
@@ -408,6 +409,21 @@ class BackupAndRestoreTest {
             Path config = initAnotherCluster(out.resolve(name), data);
             assertDamageChangesNothing(data, name, backups, "--config", config);
         }
+    }
+
+    private static void assertARepeatKeepsItsFiles(Path node, String name) throws IOException {
+        Path files = node.resolve("data/click-0/files");
+        Map<Path, Integer> restored = hashesOfFiles(files);
+        Path file = backedUp(name);
+        byte[] sound = damage(file);
+        try {
+            clickledger("restore --from", backups, "--config", node.resolve("config"))
+                    .succeeded();
+        } finally {
+            Files.write(file, sound);
+        }
+
+        assertThat(hashesOfFiles(files)).as("the files after a repeat").isEqualTo(restored);
     }
 
     private static Path initAnotherCluster(Path out, Path data) {

@@ -15,6 +15,7 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.replica.ShardId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
+import clickledger.support.QuickStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,28 @@ class LostOldFilesTest {
                     .untilAsserted(() -> assertThat(
                                     clickledger("status --dir", directory).out())
                             .contains(MANIFEST, CONSEQUENCE));
+        }
+    }
+
+    @Test
+    void statusNamesTheLostFilesThatKeepAShardFromStarting() throws IOException {
+        try (ManualCluster old = withOneClick()) {
+            backUp(old, "backups").succeeded();
+        }
+        // No log of a restored cluster has the files' rows.
+        restore("000001");
+        LocalCluster local = LocalCluster.open(folder.resolve("new"));
+        try (ManualCluster _ = new ManualCluster(local, FIRST_NOON)) {
+            local.kill();
+            deleteAll(local.directory(), "attempts-click-0-");
+            deleteAll(local.directory(), ".locator");
+
+            local.start(QuickStart.NODE);
+
+            eventually()
+                    .untilAsserted(() -> assertThat(clickledger("status --dir", local.directory())
+                                    .out())
+                            .contains("attempts-click-0-0000000000"));
         }
     }
 

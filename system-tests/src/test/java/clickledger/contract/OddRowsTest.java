@@ -1,6 +1,8 @@
 package clickledger.contract;
 
 import static clickledger.contract.Api.click;
+import static clickledger.contract.ManualCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +107,39 @@ class OddRowsTest {
         cluster.publish();
         assertThat(cluster.node(1).clicksOf(8)).isOne();
         assertThat(cluster.node(1).clicksOf(9)).isZero();
+    }
+
+    /** The route reserves 800 bytes a row, so unread pages that are far larger take the other tokens' room. */
+    @Test
+    void aPageOfCreditsEndsNearTheRoomThatItReserved() {
+        String reason = "返".repeat(1024);
+        cluster.store(
+                "/v1/credits",
+                IntStream.range(0, 500)
+                        .mapToObj(id -> Map.<String, Object>of(
+                                "credit_id",
+                                "long-" + id,
+                                "advertiser_id",
+                                2,
+                                "amount_micros",
+                                5,
+                                "kind",
+                                "pricing",
+                                "reason",
+                                reason,
+                                "public_reason",
+                                reason))
+                        .toList());
+
+        Api.Answer page = eventually()
+                .until(
+                        () -> cluster.node(1).get("/v1/credits?advertiser_id=2&limit=500"),
+                        answer -> answer.status() != 429 && answer.status() != 503);
+
+        assertThat(page.status()).isEqualTo(200);
+        assertThat(page.text().getBytes(UTF_8).length)
+                .as("the bytes of a page of long credits")
+                .isLessThan(2 * 500 * 800);
     }
 
     private static String file(String name, String... lines) throws IOException {

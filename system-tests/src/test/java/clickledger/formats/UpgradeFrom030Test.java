@@ -68,9 +68,11 @@ class UpgradeFrom030Test {
                 cluster.node(1).post("/v1/backfill?name=early", List.of(click("early", 18, 1, clicked, 1)));
     }
 
+    /** A node that has just started may be too busy, but neither it nor its shard still waits for the upgrade. */
     @Test
     void whatWaitedForTheFinishIsServedAtOnce() {
-        assertThat(rightAfterTheFinish.status()).as(rightAfterTheFinish.text()).isNotEqualTo(409);
+        assertThat(rightAfterTheFinish.status()).as(rightAfterTheFinish.text()).isIn(200, 429, 503);
+        assertThat(rightAfterTheFinish.text()).doesNotContain("upgrade");
     }
 
     @AfterAll

@@ -148,16 +148,17 @@ record ForgedExport(Path folder) {
 
     /** The clicks and their cost, by the SQL of docs/audit.md. */
     List<Long> totalByTheManual() throws IOException {
-        return sql(manualsScript()).stream().map(Long::valueOf).toList();
+        return sql(scriptOf("audit.md")).stream().map(Long::valueOf).toList();
     }
 
     /** Runs a query of the tables that the manual's script makes. */
     List<String> afterTheManuals(String query) throws IOException {
-        return sql(manualsScript() + ";" + query);
+        return sql(scriptOf("audit.md") + ";" + query);
     }
 
-    private static String manualsScript() throws IOException {
-        return Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
+    /** The SQL of a page of the manual. */
+    static String scriptOf(String page) throws IOException {
+        return Files.readString(Path.of("../docs", page)).replaceAll("(?s).*```sql(.*?)```.*", "$1");
     }
 
     /** With the hash of its seal as the trusted one, and after these other arguments. */

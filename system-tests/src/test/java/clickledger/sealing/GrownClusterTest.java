@@ -169,6 +169,15 @@ class GrownClusterTest {
                                 "SELECT count(*) FROM verdicts WHERE click_id LIKE 'awaited%' AND action = 'void'"))
                 .as("the verdicts that each shard inherited, once")
                 .containsExactly(Integer.toString(IDS));
+        String causes = ForgedExport.scriptOf("explain.md")
+                .replaceAll("\\b4?14879\\b", "1")
+                .replace("29986439", Long.toString(NOON.getEpochSecond() / 60));
+        assertThat(new ForgedExport(audit.resolve(DAY)).afterTheManuals(causes))
+                .as("the clicks that explain a window, each once")
+                .filteredOn(value -> value != null && value.matches("[a-z]+\\d+"))
+                .containsExactlyInAnyOrderElementsOf(Stream.of("early", "awaited", "late")
+                        .flatMap(kind -> ids(kind).stream())
+                        .toList());
         assertThat(clickledger("verify", audit.resolve(DAY), audit.resolve(NEXT_DAY), "--earlier", audit)
                         .succeeded()
                         .out())

@@ -53,7 +53,7 @@ class NodesCommandTest {
         assertThat(posts).containsExactly("{\"run\":\"a1\"}", "{\"run\":\"a1\"}");
     }
 
-    /** The first words get 503, or no answer. Gives the exit code. */
+    /** The first words get 503, or no answer, and the node starts again after each. Gives the exit code. */
     private int trustANodeThatHasRunFor(long runningMs) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
@@ -66,7 +66,8 @@ class NodesCommandTest {
             }
             try (exchange) {
                 exchange.sendResponseHeaders(isPost && posts.size() <= refusals ? 503 : 200, 0);
-                String answer = "{\"shards\": [], \"run\": \"a1\", \"running_ms\": " + runningMs + "}";
+                String answer =
+                        "{\"shards\": [], \"run\": \"a" + (1 + posts.size()) + "\", \"running_ms\": " + runningMs + "}";
                 exchange.getResponseBody().write(answer.getBytes(UTF_8));
             }
         });

@@ -20,7 +20,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a start makes of each fault in the last file of a random log, which lies over the records of an earlier file. */
 @ParameterizedClass
@@ -92,15 +94,16 @@ class RecycledRecoveryTest {
         assertThat(versions.getFirst().recordBytes()).as("the file was a spare").isZero();
     }
 
-    @Test
-    void anySubsetOfTheLastSyncsSectorsIsAnUnfinishedWriteThatNeverComesBack() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anySubsetOfTheLastSyncsSectorsIsAnUnfinishedWriteThatNeverComesBack(boolean spoilsSome) throws IOException {
         Version before = versions.get(versions.size() - 2);
         int first = before.sectors();
         int count = last.sectors() - first;
         for (int lost = 0; lost < 1 << count; lost++) {
             byte[] torn = last.file();
             for (int i = 0; i < count; i++) {
-                byte[] instead = random.nextBoolean() ? before.sector(first + i) : garbage();
+                byte[] instead = spoilsSome && random.nextBoolean() ? garbage() : before.sector(first + i);
                 torn = (lost >> i & 1) == 0 ? torn : with(torn, first + i, instead);
             }
             SimulatedDisk cut = diskWith(torn);
@@ -249,7 +252,9 @@ class RecycledRecoveryTest {
     private void assertDamagedOrShort(byte[] file) throws IOException {
         try {
             TestLog next = new TestLog(diskWith(file), Base.EMPTY, 2, LAYOUT);
-            assertThat(assertMakesNothingUp(next, written)).isLessThanOrEqualTo(entries.size());
+            // All entries are there if only the sync's filler is lost.
+            assertThat(assertMakesNothingUp(next, written))
+                    .isGreaterThanOrEqualTo(versions.get(versions.size() - 2).entries());
             assertThat(next.log.runs().covers(last.mark())).isFalse();
         } catch (UnreadableException damage) {
             assertThat(damage).hasMessageContaining(path);

@@ -8,6 +8,7 @@ import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.credits.CreditRequests;
 import clickledger.server.http.FakeCluster;
+import clickledger.server.http.HttpLimits;
 import clickledger.server.http.TestClient.Answer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,12 @@ class WriteDeadlineTest {
 
         // On a slow machine no time may be left to send it.
         assertThat(codes(answer)).singleElement().isIn("unknown", "overloaded");
+    }
+
+    /** Other tests set a limit of their own. */
+    @Test
+    void aNodesLimitLeavesTimeToAnswerWithinThePromisedFiveSeconds() {
+        assertThat(HttpLimits.forHeap(1L << 30).writeMs()).isLessThanOrEqualTo(4_500);
     }
 
     private static List<String> codes(Answer answer) {

@@ -11,6 +11,7 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
@@ -131,8 +132,12 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     }
 
     Checkpoint restore(List<FileRef> gone) {
+        return restore(gone, files);
+    }
+
+    Checkpoint restore(List<FileRef> gone, FileStore through) {
         gone.forEach(file -> files.delete(file.name()));
-        return factory.restore(spec(), files, checkpoint, gone);
+        return factory.restore(spec(), through, checkpoint, gone);
     }
 
     List<StateDigest> digests() {

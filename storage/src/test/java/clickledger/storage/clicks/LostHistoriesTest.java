@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.model.ItemStatus;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,26 @@ class LostHistoriesTest {
         assertThat(shard.store(voidOf("v", "unknown", null), retractionOf("v", "c")))
                 .containsExactly(ItemStatus.UNMATCHED, ItemStatus.ACCEPTED);
         assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    /** The folder gains a thousand files a day, for ever. Only a lost manifest is worth a list of them. */
+    @Test
+    void theyAreMadeAgainWithNoListOfTheFolder() {
+        shard.store(click("c", START_MS));
+        shard.store(voidOf("v", "c", null));
+        moveTo(START_MS + 3 * DAY_MS);
+        List<FileRef> gone = shard.checkpoint.files().stream()
+                .filter(file -> file.name().startsWith("histories-"))
+                .toList();
+        assertThat(gone).isNotEmpty();
+        FileStore unlisted = (FileStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileStore.class}, (_, method, arguments) -> {
+                    assertThat(method.getName()).isNotEqualTo("list");
+                    return method.invoke(shard.files(), arguments);
+                });
+
+        assertThat(shard.restore(gone, unlisted).files())
+                .allMatch(file -> shard.files().exists(file.name()));
     }
 
     @ParameterizedTest

@@ -133,6 +133,20 @@ class RuleLifeTest {
     }
 
     @Test
+    void noBackfillIsStoredWhileTheRulesCannotBeTold() {
+        moveTo(START_MS + 3 * DAY_MS);
+        var reachable = shard.rules;
+        shard.rules = _ -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "no answer"));
+
+        assertThatThrownBy(() -> shard.store(BACKFILLED))
+                .hasMessageContaining("can't be told of the backfill")
+                .matches(failure -> Refusal.of(failure).code() == Refusal.Code.UNAVAILABLE);
+
+        shard.rules = reachable;
+        assertThat(shard.store(BACKFILLED)).containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    @Test
     void aBackfillWhoseNoticeHasEndedIsRefusedAndItsRepeatIsJudged() {
         create(of(1));
         moveTo(START_MS + 3 * DAY_MS);
