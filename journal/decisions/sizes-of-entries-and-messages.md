@@ -28,7 +28,7 @@ From reading each call of `log` and `propose`. Sizes are derived from the consta
 | `click.log.misses` | The voids of one request |
 | `click.log.listing` | 4 new segments and 64 repeated ones |
 | `click.log.carried` | The names of one recount's files |
-| `click.log.histories` | 500 histories and 50,000 verdicts. **Counted, not weighed:** with reasons of 1,024 characters it can pass 16 MiB, and the mend is then refused. It takes a wrong decision on some 16,000 such verdicts of 500 ids |
+| `click.log.histories` | 500 histories, halved until they take at most half an entry |
 | `click.log.open` | The births, of which there are fewer than 512 |
 | Fence, call-off, release, save, drop-inherited, begin-turns, count-withdrawals | Fixed |
 | `ledger.log.gather` | `BatchIntake` cuts by bytes; a batch has at most 12 MiB |
@@ -55,3 +55,4 @@ From the shapes in `formats/4.txt` that hold a list or bytes, and the limits in 
 
 The last row is left as it is. A parent's checkpoints hold the seed too, so the fence is refused above 48 MiB, which is about 8,000 segments a day. The largest that was run had 17 MB.
 At about 20,000 segments a day, a replica could no longer copy a checkpoint, growth or not. The cure for both is to list locators in daily parts, as the archive's files are.
+[The design load stays far below both](../bugs/2027-01-09-limits-in-bytes.md).

@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.io.Wire;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryMender {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryMender.class);
 
-    /** Bounds the memory of a batch, and the size of a log entry. */
+    /** Bounds the memory of a batch. */
     private static final int MAX_VERDICTS = 50_000;
 
     /** The leader reads as many on its loop. */
@@ -152,6 +154,7 @@ final class HistoryMender {
         List<String> outdated = new ArrayList<>();
         List<List<Rejudged>> entries = histories.stream()
                 .gather(Gatherers.windowFixed(HISTORIES_AN_ENTRY))
+                .flatMap(this::cutToFit)
                 .toList();
         return steps.inTurn(
                         entries,
@@ -166,6 +169,15 @@ final class HistoryMender {
                                     return applied(logged.index());
                                 }))
                 .thenApply(_ -> outdated);
+    }
+
+    /** One history has at most {@link #MAX_VERDICTS} and no text, so it always fits. */
+    private Stream<List<Rejudged>> cutToFit(List<Rejudged> histories) {
+        int half = histories.size() / 2;
+        return half == 0 || Wire.pack(histories).length <= context.maxEntryBytes() / 2
+                ? Stream.of(histories)
+                : Stream.concat(
+                        cutToFit(histories.subList(0, half)), cutToFit(histories.subList(half, histories.size())));
     }
 
     private void report(long ids) {
