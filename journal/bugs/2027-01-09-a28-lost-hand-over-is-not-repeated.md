@@ -16,12 +16,18 @@ Two lesser obstacles, by the code:
 - A second fence gives another `Birth`, with another stamp, position and batch. The map, the child, the ledger shards and any seal since have the first.
 - A child that has lost its opening needs the seed, which the parent has dropped at the release.
 
-**What a safe fix would take.** One shard must count those rows. It is not shown that neither way can work; neither was built.
+**What a safe fix would take.** One shard must count those rows. **It is not impossible:** the child has every row that its parent lost before the fence, and the shards can tell that they differ.
+So there are no two runs that look alike and need different bills. Each way below was worked out on paper, and none was built.
 
 | way | what stands against it |
 |---|---|
-| The parent takes the child's inherited archive up to the birth | It has confirmed new clicks at the same positions meanwhile, as in that trial. Those would have to be dropped and stored again, and storing dropped clicks automatically has bred wrong bills before |
-| The child counts its ids from the point where the histories part | A birth would have one position in the parent and another in the child. That changes the seal's format, `verify`, the recount and how the ledger adds a source, and leaves the child's lost opening unmended |
+| The parent logs the map's birth as it is, and the rows that nobody counts are reported | The parent has new rows at those positions and stamps, and the recount refuses a segment on both sides of a birth. Without that check, a seal would leave out valid clicks of its own archive, their repeats would stay duplicates, and their voids would be credited |
+| The child counts its ids from the point where the histories part, or the parent stores the lost rows again and fences late | A birth would have one position in the parent and another in the child. That changes the seal's format and the recount, and `verify` could no longer show that each id has one owner at each stamp |
+| The parent fences again, and the child sets its history aside and opens anew | It drops the confirmed clicks of a sound shard, and of all its descendants. Those over 14 days old are then never billed. The new birth is also later than those of higher shards, which a seal can't state if a cut lies between |
+| **The parent goes back to its fence,** from a checkpoint that its last child cuts back to the birth, and sets its newer rows aside | The best: births, seals and `verify` stay, and an operator resends only what came since the loss. But verdict histories must be replayed to the birth, and all replicas must replace their state at one entry, files of the same names included. Only a fork can do that today, from a leader's checkpoint |
+
+The last two drop confirmed clicks in order to end a stop, so they need an operator's word. Only the third also mends a child that has lost its opening.
+The stop loses nothing more, and no snapshot is taken while the births differ, so the last sound one stays for a restore.
 
 **Expected to fail:** `LostSealTest.clicksThatAParentHasLostWithItsFenceAreBilledOnceWhenTheyAreSentAgain` is that trial, and demands all 40.
 `HandOverTest.daysSealAfterAParentHasLostItsFence` loses no rows, so an unsafe fix would pass it.
