@@ -1,4 +1,4 @@
-# One lost manifest stopped sealing (fixed while the day's files are on the nodes)
+# One lost manifest stopped sealing (fixed unless its day has lost another file)
 
 A23. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
@@ -15,10 +15,21 @@ That checksum has only 16 bits of force for a part of one block. So few choices 
 **Cost.** The replica reads the day's archive twice while it is stopped, and once more to check it. All replicas of the shard may do so at once, so its clicks wait. That was not timed on a full day.
 A rebuild that fails on the checksum is repeated at each start. It also lists the whole folder, which `LayeringTest` forbade to all of a click shard's code, and now allows to this one class.
 
-**Still open.** These stay as they were, and none has a test but the first:
+**An offloaded day.** No replica has its files, so its manifest could not be made again. Offloading now puts the manifest into both buckets too, and `FileCopier` takes it from there if no replica or related shard gives it.
+The scrub adds the manifests of days that 0.4.0 offloaded, in its next pass, which begins within 30 days. Until then they have no such copy.
+Each shard has its own folder for them. In the shared one, two shards' manifests of a day could have had one size and checksum, and so one receipt.
+A rebuild from the buckets lost by reasoning: it would list years of objects, and download a day to each stopped replica.
 
-- An archive file of that day is lost too.
-- The day is offloaded, so no replica has its files. The buckets can be listed, so that could be built. Recounts read manifests for 190 days, and days leave after 64 at the earliest.
-- The day's evidence was logged for two days, or out of order, or 0.2.0 listed only some of its segments.
+**A manifest that vanished from running replicas.** Nothing noticed that until a reader or the scrubber came to it, which can take days, and a growth waited meanwhile. The scan for absent files looked only at the first file
+that a manifest names, and an absent file was only asked for, never rebuilt. Now the scan looks at the manifest too, and one that nobody gives gets the one restart that a damaged file gets.
+The first try changed only the second of these, and its test still failed.
+
+**Still open.** A manifest that is not in the buckets can't be made again in these cases. A recount that reads it waits, and so does a growth until the day is 260 days behind the seals.
+
+- An archive file of that day is lost too. The line of that file held its hash, digest and range of event times, and nothing else has them, so the checkpoint's checksum can't be met. A manifest with a hole would be a new format,
+  for the seal and `verify` too. A child that did without the manifest would have none of that day's files, and [doing without less](2027-01-09-growth-past-lost-file-stops-seals.md) has stopped sealing before.
+  `InheritedFilesTest.norDoesOneThatCannotBeMadeAgain` is expected to fail.
+- The day's evidence was logged for two days, or out of order, or 0.2.0 listed only some of its segments. That has no test.
 
 **Tests.** `LostManifestTest`, and `LostOldFilesTest.aClusterThatIsRestoredWithoutARecentManifestSealsTheNextDay` on real nodes. That was an expected failure, and no longer waits for `status` to name the manifest.
+`OffloadSimulationTest.aManifestThatAllReplicasLoseComesBackFromTheBuckets`, `soDoesOneThatARestoredBackupLacked` and `InheritedFilesTest.aManifestThatAllRunningReplicasLoseIsMadeAgainAtOnceAndHoldsUpNoGrowth` were each seen failing without the fix.

@@ -28,7 +28,11 @@ An index of the day's remaining files was rejected by reasoning: it would take a
 
 **Cost.** Each recount that needs such a day first tries to make the index, and so hashes that day's files up to the lost one.
 
-**What is left.** Only the nodes that recounted the parent have the index. If they are gone before the first loan, the seal waits for the file, as it would with no growth. So does an adjustment. The first has no test.
+**What is left.** Only the nodes that recounted the parent have the index. If they are gone before the first loan, the seal waits for the file, as it would with no growth. So does an adjustment.
+
+No recount can do better. Take two archives that differ only in the lost file: in one it holds the click that a new void names, and in the other it doesn't. The right bills differ by that click's cost.
+All that the recount may read is the same in both, but for the file's hashes. The fast path's locators differ, but a recount that believed them would check nothing, and an adjustment needs two independent recounts.
+So it waits. `RecountServiceTest.aLostFileOfOtherIdsStopsNoRecountThoughNoNodeHasItsIndex` is expected to fail.
 
 **Tests.** `RecountServiceTest.borrowsTheIndexOfADayThatHasLostAFileButNotForASecondOpinion`, which failed without the loan, and `WrongRecountTest.onlyASecondOpinionIsToldToBorrowNoIndex`.
 No Java test covers the loan's way between two nodes. The check's script `growth_past_lost_attempts.py` did, with voids of clicks in the day's other file. It stopped the seal before the fix, and held after it, once with and once without the loss. K127's script passed both ways too.

@@ -16,7 +16,7 @@ It is the same mistake as K127, where such a file prevents growth.
 
 **The fix.** If neither bucket has the file, and every voter's checkpoint needs it, and every voter says that it has no sound copy, it joins the scrub's lost files in the same `Offloaded.Change`, and offloading goes on.
 That holds for a manifest and a ledger's run too. `status` keeps naming it. A copy that is put back on a replica or into a bucket is taken up, as is one that a related shard has. No replica deletes a copy that the buckets lack.
-A voter that is down, or whose cold disk is away, still makes offloading wait. So does [a 21st lost file](2027-01-09-restore-leaves-out-a-file-in-no-bucket.md).
+A voter that is down, or whose cold disk is away, still makes offloading wait.
 
 **A wrong guess.** The first tests took a link's target away. That is a cold disk that is away, so offloading rightly waited. A test with a killed voter failed for another reason: the simulation's outside caller counts only serving nodes as voters.
 

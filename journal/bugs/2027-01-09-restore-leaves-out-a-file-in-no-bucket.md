@@ -16,9 +16,9 @@ It showed in 2 of 2 runs. It passes if the last backup is taken before the day i
 and the manual invites the operator to give up that folder for a new prefix.
 
 **The fix.** For backups and restores, `NamedFile.isInBuckets` excepts each file on the list of lost ones, and all that a lost manifest names, since none of those was uploaded. So a backup goes on checking its copy, or names the file.
-A restore copies it or names it, and the new cluster's scrub uploads it. The list holds 20, so offloading waits rather than pass a file that it has no room for.
+A restore copies it or names it, and the new cluster's scrub uploads it. The list held 20, so [a 21st lost file then stopped offloading](2027-01-09-many-lost-files-stop-offloading.md).
 
 **A failed attempt.** With that exception alone, a backup into a new folder gave up after 8 rounds. A replica that lacks an offloaded file asks the buckets, and answers "not now", never "not found". The list is now proof enough.
 
-**The tests** are `OffloadSimulationTest.aRestoreBringsBackAFileThatOnlyItsBackupHas`, `aBackupNamesAFileThatNeitherItNorABucketHas` and `noDayIsOffloadedWithoutAFileThatTheListHasNoRoomFor`.
+**The tests** are `OffloadSimulationTest.aRestoreBringsBackAFileThatOnlyItsBackupHas` and `aBackupNamesAFileThatNeitherItNorABucketHas`.
 The finder's script passed on real nodes, and is deleted.

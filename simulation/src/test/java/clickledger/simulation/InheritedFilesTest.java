@@ -18,6 +18,7 @@ import clickledger.core.sealing.GetPeriod;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.storage.archive.ParquetArchive;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -92,6 +93,59 @@ class InheritedFilesTest {
         script.sendVoid(old);
         script.sendVoid(voided);
         script.end();
+    }
+
+    /** On a real node, the scrubber may take days to come to it. */
+    @Test
+    void aManifestThatAllRunningReplicasLoseIsMadeAgainAtOnceAndHoldsUpNoGrowth() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        for (int segment = 0; segment < 40; segment++) {
+            script.send(script.moving());
+            script.inspector.ask(PARENT, new SaveCheckpoint());
+        }
+        sealAfter(script, 3);
+        script.world.nodes().forEach(node -> node.setScrubsSlowly(true));
+        script.world.nodes().forEach(Node::kill);
+        script.world.nodes().forEach(Node::start);
+        script.pass(20_000);
+        loseFirstOfParent(script, "manifest-");
+
+        HandOverScript.Gate fence = script.hold(PARENT, HandOver.Fence.class);
+        script.operator.want(1);
+        script.pass(40_000);
+
+        assertThat(fence.isReached()).as("the fence").isTrue();
+        script.end();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the fence after a manifest is lost for good")
+    void norDoesOneThatCannotBeMadeAgain() throws IOException {
+        HandOverScript script = new HandOverScript(UnaryOperator.identity());
+        script.send(script.moving());
+        sealAfter(script, 3);
+        loseFirstOfParent(script, "attempts-");
+        loseFirstOfParent(script, "manifest-");
+
+        HandOverScript.Gate fence = script.hold(PARENT, HandOver.Fence.class);
+        script.operator.want(1);
+        script.world.scheduler().runFor(60_000);
+
+        assertThat(fence.isReached())
+                .as("the fence after a manifest is lost for good")
+                .isTrue();
+    }
+
+    private static void loseFirstOfParent(HandOverScript script, String prefix) throws IOException {
+        String path = script.world
+                .node(1)
+                .dataDisk()
+                .paths(PARENT + "/files/" + prefix + ".*")
+                .getFirst();
+        for (Node node : script.world.nodes()) {
+            node.expectDamagedFiles();
+            node.dataDisk().delete(path);
+        }
     }
 
     /** A child's node has no index of that day, so its recount would need the file for any verdict. */

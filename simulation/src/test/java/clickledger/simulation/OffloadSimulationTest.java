@@ -10,10 +10,12 @@ import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.offload.Offloader;
 import clickledger.core.backup.Gap;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.offload.Offloaded;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Interposer;
@@ -29,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old days go to buckets that fail and lie. At each deletion the world checks that both truly had the file. */
@@ -454,10 +457,7 @@ class OffloadSimulationTest {
         assertThat(script.state().scrub().lost()).hasSize(1);
         assertThat(backUp(folder).lostFiles()).isEmpty();
 
-        OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
-        restored.disks.putAll(script.disks);
-        restored.world.restore(Restore.of(folder, null, Map.of("offload.url", "s3://near")));
-        restored.schedule.time().advanceTo(script.schedule.time().nowMs());
+        OffloadScript restored = restoreFrom(folder);
         restored.newOffloader().scrub(1);
 
         assertThat(restored.state().scrub().lost()).isEmpty();
@@ -478,19 +478,139 @@ class OffloadSimulationTest {
     }
 
     @Test
-    void noDayIsOffloadedWithoutAFileThatTheListHasNoRoomFor() throws IOException {
+    void aFileThatIsLeftBehindJoinsAFullListAndStaysOnIt() throws IOException {
         script.age(30);
         script.advance(script.newOffloader());
         script.advance(script.newOffloader());
-        lose(firstFile("attempts-"), script.world.nodes());
+        String lost = firstFile("attempts-");
+        lose(lost, script.world.nodes());
         for (int other = 0; other < Offloaded.Scrub.MAX_LOST; other++) {
             script.reportLost(ShardId.click(0), new FileRef("other-" + other, 1, 1));
         }
 
-        tryAFewTimes();
+        script.offloadAll();
+        script.reportLost(ShardId.click(0), new FileRef("one more", 1, 1));
+        Offloader leader = script.newOffloader();
+        leader.scrub(1);
+        leader.scrub(1);
 
-        assertThat(script.failures).anyMatch(failure -> failure.contains("without at most 20 files"));
-        assertThat(script.state().isEmpty()).isTrue();
+        assertThat(script.state().throughPeriod())
+                .isGreaterThan(script.world.spec().firstPeriod());
+        assertThat(backUp(new BackupFolder(new SimulatedDisk(script.random.split())))
+                        .lostFiles())
+                .singleElement()
+                .asString()
+                .endsWith(lost.substring(lost.lastIndexOf('/') + 1));
+    }
+
+    @Test
+    void aDayThatHasLostManyFilesTakesOneEntryAndARestoreBringsThemBack() throws IOException {
+        int many = 2 * Offloaded.Scrub.MAX_LOST;
+        for (int segment = 0; segment <= many; segment++) {
+            script.schedule
+                    .writers()
+                    .sendAttempts(List.of(new Attempt(
+                            "c" + segment, 1, 1, script.schedule.time().nowMs(), 1, null)));
+            script.world.scheduler().runFor(1000);
+            script.inspector.ask(ShardId.click(0), new SaveCheckpoint());
+        }
+        script.age(0);
+        BackupFolder folder = new BackupFolder(new SimulatedDisk(script.random.split()));
+        backUp(folder);
+        List<String> paths = script.world.node(1).dataDisk().paths("click-0/files/attempts-.*");
+        for (String path : paths.subList(0, many)) {
+            lose(path, script.world.nodes());
+        }
+
+        script.offloadAll();
+        script.newOffloader().scrub(1);
+
+        assertThat(script.state().scrub().lost())
+                .map(lost -> lost.file().name())
+                .containsExactly(ArchiveNames.ofDay(script.world.spec().firstPeriod()));
+        assertThat(backUp(new BackupFolder(new SimulatedDisk(script.random.split())))
+                        .lostFiles())
+                .hasSize(many);
+        assertThat(backUp(folder).lostFiles()).isEmpty();
+        OffloadScript restored = restoreFrom(folder);
+        restored.newOffloader().scrub(1);
+        assertThat(restored.state().scrub().lost()).isEmpty();
+        assertThat(script.disks.get("far").paths("archive/attempts-.*"))
+                .containsAll(paths.subList(0, many).stream()
+                        .map(path -> path.replace("click-0/files", "archive"))
+                        .toList());
+    }
+
+    /** Earlier releases put no manifest into the buckets. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void aManifestThatAllReplicasLoseComesBackFromTheBuckets(boolean restart, boolean ofEarlierRelease)
+            throws IOException {
+        offloadSomeDays();
+        if (ofEarlierRelease) {
+            for (SimulatedDisk bucket : script.disks.values()) {
+                for (String key : bucket.paths(".*manifest-.*")) {
+                    bucket.delete(key);
+                }
+            }
+            script.schedule
+                    .time()
+                    .advanceTo(
+                            script.schedule.time().nowMs() + Duration.ofDays(30).toMillis());
+            script.schedule.sealAll();
+            script.newOffloader().scrub(1L << 40);
+        }
+        String path = firstFile("manifest-");
+        byte[] sound = script.world.node(1).dataDisk().peek(path).clone();
+
+        lose(path, script.world.nodes());
+        if (restart) {
+            restartAll();
+        }
+        script.world.scheduler().runFor(60_000);
+
+        assertThat(script.world.nodes())
+                .allSatisfy(node -> assertThat(node.dataDisk().paths(path))
+                        .map(node.dataDisk()::peek)
+                        .containsExactly(sound));
+        GrowthOperator operator = new GrowthOperator(script.world);
+        operator.want(1);
+        operator.awaitEnd();
+        script.schedule.work(10, 0);
+        script.schedule.audit(script.schedule.sealAll());
+    }
+
+    @Test
+    void soDoesOneThatARestoredBackupLacked() throws IOException {
+        offloadSomeDays();
+        String path = firstFile("manifest-");
+        SimulatedDisk disk = new SimulatedDisk(script.random.split());
+        backUp(new BackupFolder(disk));
+        // The backup's first round may have copied the day's files, from which the manifest would be made again.
+        String name = path.substring(path.lastIndexOf('/') + 1);
+        for (String copy : disk.paths("click-0/.*(" + name + "|attempts-click-0-0000000000-.*)")) {
+            disk.delete(copy);
+        }
+
+        OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
+        restored.world.nodes().forEach(Node::expectDamagedFiles);
+        restore(new BackupFolder(disk), restored);
+        restored.world.scheduler().runFor(60_000);
+
+        assertThat(restored.world.nodes())
+                .allSatisfy(node -> assertThat(node.dataDisk().paths(path)).hasSize(1));
+    }
+
+    private OffloadScript restoreFrom(BackupFolder folder) throws IOException {
+        OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
+        restore(folder, restored);
+        return restored;
+    }
+
+    private void restore(BackupFolder folder, OffloadScript into) throws IOException {
+        into.disks.putAll(script.disks);
+        into.world.restore(Restore.of(folder, null, Map.of("offload.url", "s3://near")));
+        into.schedule.time().advanceTo(script.schedule.time().nowMs());
     }
 
     private Backup.Result backUp(BackupFolder folder) throws IOException {

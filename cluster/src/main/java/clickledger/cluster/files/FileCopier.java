@@ -1,5 +1,6 @@
 package clickledger.cluster.files;
 
+import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.Steps;
@@ -16,6 +17,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdCalls;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -92,6 +94,8 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
         return borrowFromAny(file, preferredNode)
                 .thenCompose(search ->
                         search.copied() ? CompletableFuture.completedFuture(search) : borrowFromKin(file, search))
+                .thenCompose(search ->
+                        search.copied() ? CompletableFuture.completedFuture(search) : borrowFromBuckets(file, search))
                 .thenCompose(search -> search.copied()
                         ? admit(file).thenApply(_ -> search)
                         : CompletableFuture.completedFuture(search));
@@ -135,6 +139,27 @@ public record FileCopier(FileServices services, ShardFolder folder, FileStore st
                     : theirs.borrowFromAny(file, services.self()).thenApply(found -> found.copied() ? found : own));
         }
         return search;
+    }
+
+    /** The buckets have the manifest of an offloaded day, which no replica could make again. It waits for them only briefly. */
+    private CompletableFuture<Search> borrowFromBuckets(FileRef file, Search own) {
+        OffloadTier tier = services.offload();
+        if (tier == null || !CheckpointPart.isPart(file) || !tier.known().covers(folder.shard(), file)) {
+            return CompletableFuture.completedFuture(own);
+        }
+        return services.loop().blocking(() -> {
+            byte[] content;
+            try {
+                content = ColdCalls.impatiently(() -> tier.reader().read(folder.shard(), file, 0, Integer.MAX_VALUE));
+            } catch (Refusal _) {
+                return own;
+            }
+            try (FileStore.Sink sink = store.create(file.name())) {
+                sink.write(content);
+                var _ = sink.finish();
+            }
+            return new Search(services.self(), own.lacking(), own.away());
+        });
     }
 
     /**

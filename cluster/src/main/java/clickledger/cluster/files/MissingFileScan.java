@@ -6,8 +6,10 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -59,7 +61,8 @@ final class MissingFileScan {
         for (int i = Math.floorMod(nextProbed++, stride); i < listed.size(); i += stride) {
             chosen.add(listed.get(i));
         }
-        List<NamedFile> probed = new ArrayList<>();
+        Set<NamedFile> probed = new LinkedHashSet<>();
+        chosen.forEach(file -> probed.add(new NamedFile(file, file)));
         return run.forEach(chosen, file -> standIn(file).thenAccept(found -> probed.add(new NamedFile(found, file))))
                 .thenCompose(_ -> run.loop.blocking(() -> files.folder()
                         .absentAmong(probed.stream().map(NamedFile::file).toList())))
@@ -75,7 +78,7 @@ final class MissingFileScan {
                 });
     }
 
-    /** A part itself never moves, so its first file stands for it. */
+    /** A part itself never moves, so its first file stands for those that do. */
     private CompletableFuture<FileRef> standIn(FileRef listed) {
         FileRef known =
                 CheckpointPart.isPart(listed) && !files.offloaded().covers(listed) ? firstFiles.get(listed) : listed;

@@ -177,8 +177,17 @@ final class RepairQueue {
         return loop.blocking(() -> !CheckpointPart.isPart(file) && folder.hasSizeOf(file))
                 .thenCompose(here -> here || !isWanted(named)
                         ? Steps.done()
-                        : fetch(file)
-                                .thenCompose(fetched -> fetched ? clearLost(named) : loop.after(REST_AFTER_MISS_MS)));
+                        : fetch(file).thenCompose(fetched -> fetched ? clearLost(named) : afterMiss(named)));
+    }
+
+    /** A restart can make a manifest again while its day's files are here. Seals and growth would wait until the scrubber met it. */
+    private CompletableFuture<Done> afterMiss(NamedFile named) {
+        return CheckpointPart.isPart(named.file())
+                        && !files.offloaded().covers(named.file())
+                        && !files.lost().contains(named)
+                        && isWanted(named)
+                ? markLost(named, true)
+                : loop.after(REST_AFTER_MISS_MS);
     }
 
     /** Notes and gives what is absent. A part that can't be read counts as absent. */

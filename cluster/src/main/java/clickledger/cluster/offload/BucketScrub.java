@@ -46,6 +46,7 @@ final class BucketScrub {
     private final ReplicaFiles replicas;
     private final OffloadStores stores;
     private long readBytes;
+    private long retries;
 
     /** The days and runs that {@link #sampledCover} covers. Checkpoints are too large to be read for every spot check. */
     private List<Listed> sampled = List.of();
@@ -67,10 +68,7 @@ final class BucketScrub {
     /** It tries the lost files again, and then reads whole days or runs until it has passed {@code bytes}. */
     Offloaded goOn(Offloaded state, long nowMs, long bytes) throws IOException {
         Offloaded.Scrub at = state.scrub();
-        Set<Offloaded.LostFile> lost = new LinkedHashSet<>();
-        for (Offloaded.LostFile earlier : stillNeeded(at.lost())) {
-            check(earlier.shard(), earlier.file(), lost);
-        }
+        Set<Offloaded.LostFile> lost = retry(stillNeeded(at.lost()));
         // Nothing else would tell of the files that the list had no room for.
         Offloaded from = at.mayOmitLost() && lost.size() < Offloaded.Scrub.MAX_LOST
                 ? state.refilling(state.marks().getLast().store())
@@ -149,7 +147,9 @@ final class BucketScrub {
         long endBytes = readBytes + bytes;
         for (Map.Entry<String, Listed> next :
                 all(state).tailMap(at.after(), false).entrySet()) {
-            check(next.getValue().shard(), next.getValue().file(), lost);
+            lostOf(next.getValue().shard(), next.getValue().file()).stream()
+                    .takeWhile(_ -> lost.size() < Offloaded.Scrub.MAX_LOST)
+                    .forEach(lost::add);
             if (readBytes >= endBytes) {
                 return new Offloaded.Scrub(at.stores(), next.getKey(), 0, List.copyOf(lost));
             }
@@ -176,28 +176,45 @@ final class BucketScrub {
         return needed;
     }
 
-    /** A part that no replica gives is noted too, so that its files are read once it is back. */
-    private void check(ShardId shard, FileRef file, Set<Offloaded.LostFile> lost) throws IOException {
-        readBytes += stores.each().size() * Math.max(file.sizeBytes(), LEAST_BYTES);
-        boolean sound = CheckpointPart.isPart(file)
-                ? checkNamedBy(shard, file, lost)
-                : stores.mend(shard, file) || replicas.upload(shard, file);
-        if (!sound && lost.size() < Offloaded.Scrub.MAX_LOST) {
-            lost.add(new Offloaded.LostFile(shard, file));
+    /** Gives those that are still lost. A long list's entries take turns, and so do the days that must be read whole. */
+    private Set<Offloaded.LostFile> retry(List<Offloaded.LostFile> earlier) throws IOException {
+        Set<Offloaded.LostFile> lost = new LinkedHashSet<>(earlier);
+        for (int left = Math.min(earlier.size(), Offloaded.Scrub.MAX_LOST); left > 0; left--) {
+            Offloaded.LostFile next = earlier.get(Math.floorMod(retries++, earlier.size()));
+            List<Offloaded.LostFile> found = lostOf(next.shard(), next.file());
+            List<Offloaded.LostFile> entries = next.entriesFor(found);
+            if (!entries.contains(next)) {
+                lost.remove(next);
+            }
+            lost.addAll(entries);
+            if (!entries.equals(found)) {
+                break;
+            }
         }
+        return lost;
     }
 
-    private boolean checkNamedBy(ShardId shard, FileRef part, Set<Offloaded.LostFile> lost) throws IOException {
-        List<FileRef> named;
+    /** It mends what it can of a file and those that it names. A part that no replica gives is lost, so that its files are read once it is back. */
+    private List<Offloaded.LostFile> lostOf(ShardId shard, FileRef file) throws IOException {
+        List<FileRef> files;
         try {
-            named = replicas.namedBy(shard, part);
+            files = replicas.withNamed(shard, file);
         } catch (FileNotFoundException _) {
-            return false;
+            countReadOf(file);
+            return List.of(new Offloaded.LostFile(shard, file));
         }
-        for (FileRef file : named) {
-            check(shard, file, lost);
+        List<Offloaded.LostFile> lost = new ArrayList<>();
+        for (FileRef each : files) {
+            countReadOf(each);
+            if (!stores.mend(shard, each) && !replicas.upload(shard, each)) {
+                lost.add(new Offloaded.LostFile(shard, each));
+            }
         }
-        return true;
+        return lost;
+    }
+
+    private void countReadOf(FileRef file) {
+        readBytes += stores.each().size() * Math.max(file.sizeBytes(), LEAST_BYTES);
     }
 
     private NavigableMap<String, Listed> all(Offloaded state) throws IOException {

@@ -172,7 +172,7 @@ public final class Offloader {
                 }
             }
         }
-        return doingWithout(lost, state).withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
+        return state.doingWithout(lost).withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
     }
 
     private Offloaded offloadRuns(Offloaded state, int due) throws IOException {
@@ -185,7 +185,7 @@ public final class Offloader {
             if (!runs.isEmpty()) {
                 replicas.requireOnAllVoters(ledger, runs);
                 for (FileRef run : runs) {
-                    next = doingWithout(replicas.secureAllOf(ledger, run), next);
+                    next = next.doingWithout(replicas.secureAllOf(ledger, run));
                 }
                 next = next.withRunsThrough(
                         ledger.index(),
@@ -193,19 +193,6 @@ public final class Offloader {
             }
         }
         noRunsThrough = next.equals(state) ? due : -1;
-        return next;
-    }
-
-    /** Only the list tells backups and restores that they still need such a file. */
-    private static Offloaded doingWithout(List<Offloaded.LostFile> lost, Offloaded state) throws IOException {
-        Offloaded next = state.withLost(lost);
-        for (Offloaded.LostFile each : lost) {
-            if (!next.isLost(each.file())) {
-                throw new IOException("no replica of " + each.shard() + " has a sound copy of "
-                        + each.file().name() + ", and offloading goes on without at most " + Offloaded.Scrub.MAX_LOST
-                        + " files; put some back");
-            }
-        }
         return next;
     }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The replicas' old files as the {@link Offloader} reaches them, from any node. Its calls block. */
 record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
@@ -92,16 +93,23 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
         throw new FileNotFoundException("no replica of " + shard + " gives " + part.name());
     }
 
+    /** A part comes after the files that it names. */
+    List<FileRef> withNamed(ShardId shard, FileRef file) throws IOException {
+        return CheckpointPart.isPart(file)
+                ? Stream.concat(namedBy(shard, file).stream(), Stream.of(file)).toList()
+                : List.of(file);
+    }
+
     /**
-     * Returns only once both buckets have given back a run, or all the files that a part names. They may be all that has one, if it was
+     * Returns only once both buckets have given back a run, or a part and all the files that it names. They may be all that has one, if it was
      * offloaded before.
      *
-     * @return those that it does without, since waiting won't bring them back
+     * @return the list's entries for those that it does without, since waiting won't bring them back
      */
     List<Offloaded.LostFile> secureAllOf(ShardId shard, FileRef listed) throws IOException {
         List<FileRef> files;
         try {
-            files = CheckpointPart.isPart(listed) ? namedBy(shard, listed) : List.of(listed);
+            files = withNamed(shard, listed);
         } catch (FileNotFoundException _) {
             return List.of(requireLost(shard, listed, listed));
         }
@@ -111,7 +119,7 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
                 lost.add(requireLost(shard, file, listed));
             }
         }
-        return lost;
+        return new Offloaded.LostFile(shard, listed).entriesFor(lost);
     }
 
     /** No replica repairs an offloaded file, and no backup takes it. So every voter must need it, and say that it has no sound copy. */

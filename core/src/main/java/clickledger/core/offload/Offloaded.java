@@ -37,8 +37,13 @@ public record Offloaded(
     /** Whichever cluster finds a bucket empty gives it a new {@code id}. */
     public record Mark(String store, String id) {}
 
-    /** One that neither bucket has whole. */
-    public record LostFile(ShardId shard, FileRef file) {}
+    /** One that neither bucket has whole. A part means that they may lack any of the files that it names. */
+    public record LostFile(ShardId shard, FileRef file) {
+        /** A part stands for its day's {@code lost} files if those are many, so that the list grows only with the days. */
+        public List<LostFile> entriesFor(List<LostFile> lost) {
+            return lost.size() > Scrub.MAX_LOST ? List.of(this) : lost;
+        }
+    }
 
     /**
      * The cluster's one pass over the buckets.
@@ -47,7 +52,7 @@ public record Offloaded(
      * @param endedAtMs 0 while it goes on
      */
     public record Scrub(List<String> stores, String after, long endedAtMs, List<LostFile> lost) {
-        /** Further ones are met again in a new pass. */
+        /** Readers and passes add no more to a list of this length. Further ones are met again in a new pass. */
         public static final int MAX_LOST = 20;
 
         /** A new pass. */
@@ -57,17 +62,21 @@ public record Offloaded(
 
         /** Whether more files may have been lost than it names. */
         public boolean mayOmitLost() {
-            return lost.size() == MAX_LOST;
+            return lost.size() >= MAX_LOST;
         }
 
         public Scrub withLost(List<LostFile> more) {
+            return withLost(more, Math.max(MAX_LOST, lost.size()));
+        }
+
+        private Scrub withLost(List<LostFile> more, int limit) {
             return new Scrub(
                     stores,
                     after,
                     endedAtMs,
                     Stream.concat(lost.stream(), more.stream())
                             .distinct()
-                            .limit(MAX_LOST)
+                            .limit(limit)
                             .toList());
         }
     }
@@ -113,6 +122,11 @@ public record Offloaded(
 
     public Offloaded withLost(List<LostFile> more) {
         return with(stores, scrub.withLost(more));
+    }
+
+    /** For files that never reached the buckets. All are listed, since only that tells backups and restores that they still need them. */
+    public Offloaded doingWithout(List<LostFile> files) {
+        return with(stores, scrub.withLost(files, Integer.MAX_VALUE));
     }
 
     /** It begins a new pass over the buckets that have these marks, and stops counting on one that it has known by another. */

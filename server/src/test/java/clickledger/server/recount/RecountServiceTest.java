@@ -4,6 +4,7 @@ import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.machine.LowPriorityThreads;
@@ -35,6 +36,7 @@ import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -528,6 +530,22 @@ class RecountServiceTest {
         Files.move(away, store.directory().resolve(lost));
         moveToTheChildsNode();
         assertThat(result(true)).isEqualTo(expected);
+    }
+
+    /** Nothing that the recount may trust says which ids the lost file had. */
+    @Test
+    @KnownIssue(failsWith = "the recount with no index of a lost file")
+    void aLostFileOfOtherIdsStopsNoRecountThoughNoNodeHasItsIndex() throws IOException {
+        archive("lost", 1, START_MS - 3 * DAY_MS);
+        for (int day = -3; day <= 0; day++) {
+            archive("chain", 1, START_MS + day * DAY_MS);
+        }
+        Files.delete(
+                store.directory().resolve(segments.getFirst().attempts().ref().name()));
+
+        assertThat(catchThrowable(this::result))
+                .as("the recount with no index of a lost file")
+                .isNull();
     }
 
     private void moveToTheChildsNode() {

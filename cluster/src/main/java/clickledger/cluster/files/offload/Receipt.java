@@ -2,6 +2,7 @@ package clickledger.cluster.files.offload;
 
 import clickledger.cluster.blob.BlobStore;
 import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
@@ -36,22 +37,22 @@ public record Receipt(FileRef file, String sha256, List<String> pieces) {
 
     /** Two histories may give a run the same name. */
     static String keyOf(ShardId shard, FileRef file) {
-        return "receipts/" + folderOf(shard) + file.name() + "-" + file.sizeBytes() + "-"
+        return "receipts/" + folderOf(shard, file) + file.name() + "-" + file.sizeBytes() + "-"
                 + HexFormat.of().toHexDigits(file.crc32c());
     }
 
     /** An archive file's name has its hash already. */
     String objectKey(ShardId shard) {
-        return folderOf(shard) + (shard.kind() == ShardId.Kind.CLICK ? "" : sha256 + "-") + file.name();
+        return folderOf(shard, file) + (isOfArchive(shard, file) ? "" : sha256 + "-") + file.name();
     }
 
     /** Where the file may lie, for one who lacks its receipt. */
     static List<String> possibleKeys(BlobStore store, ShardId shard, FileRef file) throws IOException {
-        return shard.kind() == ShardId.Kind.CLICK
-                ? List.of(folderOf(shard) + file.name())
+        return isOfArchive(shard, file)
+                ? List.of(folderOf(shard, file) + file.name())
                 : store.list(shard.toString()).stream()
                         .filter(name -> name.endsWith("-" + file.name()))
-                        .map(name -> folderOf(shard) + name)
+                        .map(name -> folderOf(shard, file) + name)
                         .toList();
     }
 
@@ -61,9 +62,14 @@ public record Receipt(FileRef file, String sha256, List<String> pieces) {
                 && (!file.name().endsWith(FileStore.ARCHIVE_SUFFIX) || ArchiveNames.hasHash(file.name(), sha256));
     }
 
-    /** Click shards share one, so a child finds what it has inherited. */
-    private static String folderOf(ShardId shard) {
-        return shard.kind() == ShardId.Kind.CLICK ? ARCHIVE + "/" : shard + "/";
+    /** Click shards share one for the archive, so a child finds what it has inherited. */
+    private static String folderOf(ShardId shard, FileRef file) {
+        return isOfArchive(shard, file) ? ARCHIVE + "/" : shard + "/";
+    }
+
+    /** The manifests of one day have the same name in all shards. */
+    private static boolean isOfArchive(ShardId shard, FileRef file) {
+        return shard.kind() == ShardId.Kind.CLICK && !CheckpointPart.isPart(file);
     }
 
     private static final class Hashes extends OutputStream {
