@@ -20,6 +20,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -475,6 +476,24 @@ class OffloadSimulationTest {
                 .singleElement()
                 .asString()
                 .endsWith(lost.substring(lost.lastIndexOf('/') + 1));
+    }
+
+    /** The command's client repeats whatever is only unavailable, for minutes. */
+    @Test
+    void aReplicaSaysThatAnOffloadedFileIsLostOnlyIfBothBucketsDo() throws IOException {
+        script.age(30);
+        lose(firstFile("attempts-"), script.world.nodes());
+        script.offloadAll();
+        script.awaitEviction();
+        Offloaded.LostFile lost = script.state().scrub().lost().getFirst();
+        SimulatedBackupSource cluster = new SimulatedBackupSource(script.schedule, 0);
+
+        assertThatThrownBy(() -> cluster.piece(lost.shard(), 1, lost.file(), 0))
+                .isInstanceOf(FileNotFoundException.class);
+        script.failingShare = 1;
+        assertThatThrownBy(() -> cluster.piece(lost.shard(), 1, lost.file(), 0))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(FileNotFoundException.class);
     }
 
     @Test

@@ -215,7 +215,7 @@ final class ShardBackup {
             lacking.remove(named);
             return true;
         }
-        // A replica that lacks an offloaded file asks the buckets, and so never says that it is lost.
+        // A replica that lacks an offloaded file asks the buckets, and can't say that it is lost while one is away.
         if (named.isIn(offloaded, files.shard()) || isLostOnAllReplicas(named)) {
             noteLacking(named);
             return true;

@@ -66,6 +66,11 @@ public final class OffloadReader {
 
     /** As {@link FileStore#read}. */
     public void read(ShardId shard, FileRef file, long position, byte[] into, int offset, int length) {
+        read(shard, file, position, into, offset, length, Refusal.Code.UNAVAILABLE);
+    }
+
+    private void read(
+            ShardId shard, FileRef file, long position, byte[] into, int offset, int length, Refusal.Code ifLost) {
         if (position < 0 || position + length > file.sizeBytes()) {
             throw new DamagedFileException(file.name(), "it is too short");
         }
@@ -80,6 +85,7 @@ public final class OffloadReader {
                             entry,
                             shard,
                             file,
+                            ifLost,
                             (store, receipt) -> cache.addPiece(entry, store.piece(shard, receipt, number)));
                     if (!cache.read(entry, inPiece, into, offset + done, step)) {
                         throw unavailable(file, "the cache could not keep it");
@@ -92,10 +98,10 @@ public final class OffloadReader {
         }
     }
 
-    /** It stops at the file's end. */
+    /** For a copy, which stops at the file's end. It is {@code NOT_FOUND} if both buckets answer, and neither has the right bytes. */
     public byte[] read(ShardId shard, FileRef file, long position, int maxBytes) {
         byte[] bytes = new byte[Math.clamp(file.sizeBytes() - position, 0, maxBytes)];
-        read(shard, file, Math.min(position, file.sizeBytes()), bytes, 0, bytes.length);
+        read(shard, file, Math.min(position, file.sizeBytes()), bytes, 0, bytes.length, Refusal.Code.NOT_FOUND);
         return bytes;
     }
 
@@ -106,6 +112,7 @@ public final class OffloadReader {
                     file.name(),
                     shard,
                     file,
+                    Refusal.Code.UNAVAILABLE,
                     (store, receipt) ->
                             cache.addWhole(file.name(), file.sizeBytes(), out -> store.download(shard, receipt, out)));
         }
@@ -148,7 +155,7 @@ public final class OffloadReader {
     }
 
     @SuppressWarnings("ReferenceEquality") // Whoever has put its own future in does the work.
-    private void fetch(String entry, ShardId shard, FileRef file, Fetch fetch) {
+    private void fetch(String entry, ShardId shard, FileRef file, Refusal.Code ifLost, Fetch fetch) {
         CompletableFuture<Done> fresh = new CompletableFuture<>();
         CompletableFuture<Done> shared = join(entry, file, fresh);
         if (shared == fresh) {
@@ -167,7 +174,7 @@ public final class OffloadReader {
                 }
             });
         }
-        await(shared, file);
+        await(shared, file, ifLost);
     }
 
     private synchronized CompletableFuture<Done> join(String entry, FileRef file, CompletableFuture<Done> fresh) {
@@ -182,7 +189,7 @@ public final class OffloadReader {
     }
 
     /** A fetch that outlasts its reader's patience keeps that reader's place, so nobody waits for a bucket that hangs. */
-    private void await(CompletableFuture<Done> fetch, FileRef file) {
+    private void await(CompletableFuture<Done> fetch, FileRef file, Refusal.Code ifLost) {
         try {
             if (!ColdCalls.isImpatient()) {
                 fetch.get();
@@ -194,7 +201,10 @@ public final class OffloadReader {
         } catch (TimeoutException _) {
             throw unavailable(file, "it is being fetched");
         } catch (ExecutionException e) {
-            throw Refusal.of(e);
+            Refusal refusal = Refusal.of(e);
+            throw refusal.code() == Refusal.Code.NOT_FOUND
+                    ? new Refusal(ifLost, String.valueOf(refusal.getMessage()))
+                    : refusal;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw unavailable(file, "the node stops");
@@ -203,6 +213,7 @@ public final class OffloadReader {
 
     private void fetchFromEither(ShardId shard, FileRef file, Fetch fetch) {
         List<String> failures = new ArrayList<>();
+        int lacking = 0;
         for (OffloadStore store : stores.soundestFirst()) {
             try {
                 fetch.from(store, receipt(store, shard, file));
@@ -211,10 +222,17 @@ public final class OffloadReader {
                 failures.add(String.valueOf(e.getMessage()));
                 if (e instanceof DamagedFileException) {
                     doubt(shard, file);
+                    lacking++;
                 }
             }
         }
-        throw unavailable(file, failures.isEmpty() ? "this node has no offload.url" : String.join("; ", failures));
+        if (failures.isEmpty()) {
+            throw unavailable(file, "this node has no offload.url");
+        }
+        throw refusal(
+                lacking == failures.size() ? Refusal.Code.NOT_FOUND : Refusal.Code.UNAVAILABLE,
+                file,
+                String.join("; ", failures));
     }
 
     private Receipt receipt(OffloadStore store, ShardId shard, FileRef file) throws IOException {
@@ -233,6 +251,10 @@ public final class OffloadReader {
     }
 
     private static Refusal unavailable(FileRef file, String reason) {
-        return new Refusal(Refusal.Code.UNAVAILABLE, "cannot read the offloaded " + file.name() + " now: " + reason);
+        return refusal(Refusal.Code.UNAVAILABLE, file, reason);
+    }
+
+    private static Refusal refusal(Refusal.Code code, FileRef file, String reason) {
+        return new Refusal(code, "cannot read the offloaded " + file.name() + " now: " + reason);
     }
 }
