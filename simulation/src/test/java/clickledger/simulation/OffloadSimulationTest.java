@@ -547,6 +547,8 @@ class OffloadSimulationTest {
         assertThat(script.state().scrub().lost())
                 .map(lost -> lost.file().name())
                 .containsExactly(ArchiveNames.ofDay(script.world.spec().firstPeriod()));
+        script.newOffloader().spotCheck();
+        assertThat(script.state().stores()).hasSize(2);
         assertThat(backUp(new BackupFolder(new SimulatedDisk(script.random.split())))
                         .lostFiles())
                 .hasSize(many);

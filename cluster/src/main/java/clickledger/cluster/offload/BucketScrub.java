@@ -94,7 +94,7 @@ final class BucketScrub {
             turn = random.nextInt(sampled.size());
         }
         Listed oldest = sampled.getFirst();
-        Optional<String> lacking = firstLacking(state, oldest.shard(), someOf(filesOf(oldest), random));
+        Optional<String> lacking = firstLacking(state, oldest, someOf(filesOf(oldest), random));
         for (int due = Math.ceilDiv(sampled.size(), CHECKS_A_ROUND); due > 0 && lacking.isEmpty(); due--) {
             turn = (turn + 1) % sampled.size();
             Listed next = sampled.get(turn);
@@ -103,17 +103,17 @@ final class BucketScrub {
             if (CheckpointPart.isPart(next.file())) {
                 asked.addAll(stores.unlisted(files));
             }
-            lacking = firstLacking(state, next.shard(), asked);
+            lacking = firstLacking(state, next, asked);
         }
         return lacking.map(state::refilling).orElse(state);
     }
 
     /** The address of a bucket that denies one of the files, unless that is known to be lost in both. */
-    private Optional<String> firstLacking(Offloaded state, ShardId shard, List<FileRef> files) throws IOException {
+    private Optional<String> firstLacking(Offloaded state, Listed listed, List<FileRef> files) throws IOException {
         for (FileRef file : files) {
-            List<String> lacking = stores.lacking(shard, file);
-            boolean isKnown =
-                    lacking.size() == stores.each().size() && (state.scrub().mayOmitLost() || state.isLost(file));
+            List<String> lacking = stores.lacking(listed.shard(), file);
+            boolean isKnown = lacking.size() == stores.each().size()
+                    && (state.scrub().mayOmitLost() || state.isLost(file) || state.isLost(listed.file()));
             if (!lacking.isEmpty() && !isKnown) {
                 LOG.warn("{} has lost {}, so all its files are checked", lacking.getFirst(), file.name());
                 return Optional.of(lacking.getFirst());
