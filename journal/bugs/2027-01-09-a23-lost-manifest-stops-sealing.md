@@ -33,3 +33,4 @@ The first try changed only the second of these, and its test still failed.
 
 **Tests.** `LostManifestTest`, and `LostOldFilesTest.aClusterThatIsRestoredWithoutARecentManifestSealsTheNextDay` on real nodes. That was an expected failure, and no longer waits for `status` to name the manifest.
 `OffloadSimulationTest.aManifestThatAllReplicasLoseComesBackFromTheBuckets`, `soDoesOneThatARestoredBackupLacked` and `InheritedFilesTest.aManifestThatAllRunningReplicasLoseIsMadeAgainAtOnceAndHoldsUpNoGrowth` were each seen failing without the fix.
+Once, with a step added to `OffloadTest` for the purpose, three nodes with two MinIO servers lost an offloaded day's manifest. It was back in about 1 s, both while they ran and across a restart.
