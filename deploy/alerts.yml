@@ -87,8 +87,9 @@ groups:
           summary: "{{ $labels.instance }} is down."
           runbook: docs/runbooks.md#nodedown
 
+      # A scrape that adds a label named node, as is usual on Kubernetes, renames the metric's own.
       - alert: NodeSlow
-        expr: max by (job, node) (avg_over_time(clickledger_node_avoided{kind="slow"}[10m])) > 0.5
+        expr: max by (job, node) (label_replace(avg_over_time(clickledger_node_avoided{kind="slow"}[10m]), "node", "$1", "exported_node", "(.+)")) > 0.5
         for: 5m
         labels: {severity: ticket}
         annotations:

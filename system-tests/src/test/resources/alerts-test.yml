@@ -196,6 +196,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="WritesRefused", job="a"}', value: 1}
           - {labels: '{alertname="WritesRefused", job="b"}', value: 1}
+  - name: a slow node is named even if the scrape has a label for the machine
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_node_avoided{exported_node="3",node="worker-a",instance="a",kind="slow"}', values: 1x30}
+      - {series: 'clickledger_node_avoided{exported_node="3",node="worker-b",instance="b",kind="slow"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="NodeSlow",alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{node="3"}', value: 1}
+
   - name: faults of senders, rules and bills fire their alerts
     interval: 1m
     input_series:

@@ -1,6 +1,8 @@
 package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupAudit;
@@ -16,6 +18,7 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +84,36 @@ class KeptSnapshotsTest {
 
         disk.replace(path, CONTENT);
         assertThat(backUp(folder, 9, false).lostOfOlderSnapshots()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the files that no snapshot needs")
+    void aBackupThatIsOvertakenAndThenCrashesLeavesNoFile() throws IOException {
+        BackupFolder folder = new BackupFolder(bucket);
+        AtomicBoolean hasCrashed = new AtomicBoolean();
+        BackupFolder slow = new BackupFolder(Interposer.around(BlobStore.class, bucket, (method, arguments, call) -> {
+            if (hasCrashed.get()) {
+                throw new IllegalStateException("crashed");
+            }
+            if (method.equals("upload") && arguments[0].toString().contains(RUN)) {
+                assertThatNoException().isThrownBy(() -> backUpThrice(folder));
+                hasCrashed.set(true);
+            }
+            return call.get();
+        }));
+        backUp(folder, 1, false);
+        assertThatThrownBy(() -> backUp(slow, 1, true)).hasMessageContaining("crashed");
+        backUpThrice(folder);
+
+        assertThat(disk.paths(".*" + RUN + ".*"))
+                .as("the files that no snapshot needs")
+                .isEmpty();
+    }
+
+    private void backUpThrice(BackupFolder folder) throws IOException {
+        for (int backup = 0; backup < 3; backup++) {
+            backUp(folder, 1, false);
+        }
     }
 
     private Backup.Result backUp(BackupFolder folder, int keep, boolean listsTheRun) throws IOException {
