@@ -16,8 +16,24 @@
 A revocation that 0.4.0 noted names no hash, so any admin token gets 503 until then.
 
 **Still open.** A machine that is put back lets an operator token that was revoked after its image read the status and run `nodes trust`, until it reaches a replica that knows better.
-The machine holds just what it would after a plain reboot, when that token must be able to give the word with no quorum. Closing this takes another proof than a token, such as a file on the machine.
-`TokenCacheTest.aMachineThatIsPutBackLetsNoRevokedOperatorDiagnose` is marked as a known issue.
+No rule on tokens closes that. Take two runs, in which node 3 is cut off and an image of node 2 is taken:
+
+| | run A | run B |
+|---|---|---|
+| Meanwhile | Node 2 loses power | Nodes 1 and 2 revoke the token, and node 2 is put back |
+| Then | Node 1 is lost, node 2 boots beside node 3, and the token gives its word | The same |
+| The word | Must count, or the cluster never serves again | Must be refused |
+
+Nodes 2 and 3 have the same files and messages in both. Only a proof that the revoked operator lacks can tell them apart:
+
+| proof | why it was not built |
+|---|---|
+| A file that is made on the machine after its start, as for lost disks | It closes the gap for anyone who has lost the machine too. But `nodes trust` and its route, which 0.4.0 documents, would stop working from afar, amid an outage |
+| The key in the admin folder | Nothing revokes that, and an operator who had `admin` may have a copy |
+| A revocation waits for every node | None could be made while a node is down |
+
+A is `afterARebootTheAdminTokenDiagnosesUntilAnyReplicaCallsItRevoked`, and B is
+`TokenCacheTest.aMachineThatIsPutBackLetsNoRevokedOperatorDiagnose`, which is marked as a known issue.
 
 **Tests.** In `TokenCacheTest`: `notesThatArePutBackBringNoRevokedTokenBack`, `anEarlierHostVouchesForNoNotesOfALaterOne` and `aRevocationHoldsForItsOwnAdminTokenAndNoOther`.
 In `StateFolderTest`: `theOldNotesInTheConfigurationVouchForNoTokenOnceTheStateIsLost`. Each fails with the old rule put back. All three first cases pass on real nodes.

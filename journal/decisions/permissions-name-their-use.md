@@ -27,6 +27,8 @@ The model assumes that a mark has ended before a node returns to the very disk t
 | | Doubt at every start | The only way to close the gap of 5 minutes. But with one node of three away, any crash of a process would stop the cluster until an operator came |
 | | End the marks at a clean stop | A planned restart would wait, and a move after a kill would still pass |
 | | **Name the run, and end 5 minutes after the process** | Chosen. It goes by the machine's uptime, since wall clocks are set |
+| | **Also have a majority without the node hold a mark of its run** | Chosen. It needs no clock, and closes the gap unless the move needed a word. [Two runs](../bugs/2027-01-09-k90-earlier-host-proved-an-old-copy.md) show that no rule without a wait closes that |
+| | On a new host, wait out the old one's 5 minutes before a word counts | Not built. It would close that too, but only where hosts can be told apart, which clones and containers prevent. And it adds 5 minutes to an outage |
 | Consent | The operator lists the lost incarnations in the file | They are random ids, one for each shard and node. A script would copy whichever are missing, and the runbook would break |
 | | The node writes them into the file | An image brings it back, and 0.4.0 obeys it after going back |
 | | **Delete the file, and bind the consent in memory** | Chosen. After a restart the operator gives it again |

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader that a quorum confirms tells the floor. Without one, a survey finds it in two passes. The first finds the highest
  * term. In the second each witness enters a later one, the <em>fence</em>, so that no forgotten promise can count after its answer.
+ *
+ * <p>Even then it takes part only once every quorum has another member that knows this run. The machine that it ran on before may still
+ * have the disk as it was, with a boot mark.
  */
 final class Doubt {
     /** After so many election timeouts a pass begins anew, since the latest log that it has heard may be gone for good. */
@@ -28,6 +31,10 @@ final class Doubt {
     /** Only in memory: an image would bring a stored one back. */
     private @Nullable Base floor;
 
+    /** Those of the latest result, which may be later than the floor. */
+    private Voters voters = Voters.UNKNOWN;
+
+    private boolean takesPart;
     private @Nullable Pass pass;
     private long passes;
     private long fence;
@@ -43,8 +50,17 @@ final class Doubt {
         this.onFloor = onFloor;
     }
 
-    boolean hasFloor() {
-        return floor != null;
+    boolean takesPart() {
+        return takesPart;
+    }
+
+    /** Says whether it has begun to take part just now. */
+    boolean joinIfKnown() {
+        if (takesPart || floor == null) {
+            return false;
+        }
+        takesPart = isKnownTo(voters.current()) && isKnownTo(voters.outgoing());
+        return takesPart;
     }
 
     /** Whether a log with this last entry reaches the floor. */
@@ -108,10 +124,18 @@ final class Doubt {
     private void setFloor(long term, Base end) {
         pass = null;
         ticksToAsk = tuning.electionTicks();
+        voters = end.voters();
         if (!isReachedBy(end.index(), end.term())) {
             floor = end;
             onFloor.accept(term);
         }
+    }
+
+    private boolean isKnownTo(List<MemberId> list) {
+        List<MemberId> others =
+                list.stream().filter(voter -> voter.node() != self.node()).toList();
+        List<MemberId> knowing = others.stream().filter(effects::knowsThisRun).toList();
+        return knowing.size() == others.size() || Voters.of(list).isQuorum(knowing::contains);
     }
 
     /** The answers to one inquiry. */

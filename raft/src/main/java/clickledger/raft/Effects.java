@@ -16,6 +16,14 @@ public interface Effects {
      */
     int inquire(Inquiry inquiry);
 
+    /**
+     * Whether that member would refuse a copy of this log from before this start. It can know the start only once that has synced
+     * a write. A member in doubt asks at each tick, until enough do.
+     */
+    default boolean knowsThisRun(MemberId other) {
+        return true;
+    }
+
     /** The term in which to stand after this one. Any later one is safe. */
     default long termAfter(long term) {
         return term + 1;

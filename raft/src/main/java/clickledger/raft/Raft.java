@@ -83,9 +83,9 @@ public final class Raft {
         return doubt != null;
     }
 
-    /** Whether it reads messages, which one in doubt does only once it has a floor. */
+    /** Whether it reads messages, which one in doubt does only once it has a floor, and others know its run. */
     public boolean takesPart() {
-        return doubt == null || doubt.hasFloor();
+        return doubt == null || doubt.takesPart();
     }
 
     public void tick() {
@@ -98,6 +98,7 @@ public final class Raft {
         ticksSinceLeader = Math.min(ticksSinceLeader + 1, tuning.loyaltyTicks());
         if (doubt != null) {
             doubt.tick(hasLeader());
+            joinIfKnown();
         } else if (timer.tick() && output.isSynced()) {
             sound();
         }
@@ -106,6 +107,7 @@ public final class Raft {
     /** Reports that the first {@code writes} of this object's writes are durable. */
     public void synced(long writes) {
         output.synced(writes);
+        joinIfKnown();
         leaveIfRemoved();
     }
 
@@ -295,10 +297,17 @@ public final class Raft {
         }
         hasTakenFloor = true;
         proveAtFloor();
+        joinIfKnown();
+    }
+
+    private void joinIfKnown() {
+        if (doubt != null && doubt.joinIfKnown()) {
+            proveAtFloor();
+        }
     }
 
     private void proveAtFloor() {
-        if (doubt != null && reachesFloor(log.lastIndex(), log.lastTerm())) {
+        if (doubt != null && doubt.takesPart() && reachesFloor(log.lastIndex(), log.lastTerm())) {
             output.afterSync(this::prove);
         }
     }

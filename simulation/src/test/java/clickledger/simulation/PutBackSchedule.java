@@ -148,6 +148,41 @@ final class PutBackSchedule {
         demandRefusalUntilTheWitnessesReturn();
     }
 
+    /** The same at once and with no word. A leader could prove it on the second host, where those behind can't reach it. */
+    void undoAMoveThatOnlyTheWitnessesSaw() {
+        Group group = world.group(ShardId.click(0));
+        Member leader = group.on(witnesses.getFirst().id());
+        if (!leader.believesItLeads()) {
+            group.passLeadTo(leader);
+            await(leader::believesItLeads);
+        }
+        write();
+        Runnable moveBack = rebooted.moveToAnotherHost();
+        SimulatedDisk oldData = rebooted.dataDisk().copy();
+        SimulatedDisk oldConfig = rebooted.configDisk().copy();
+        for (Node far : behind) {
+            world.network().cut(rebooted.id(), far.id());
+            world.network().cut(far.id(), rebooted.id());
+        }
+        rebooted.start();
+        scheduler.runFor(3000);
+        behind.forEach(world.network()::isolate);
+        send();
+        scheduler.runFor(3000);
+
+        assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
+                .isTrue();
+        witnesses.forEach(Node::crash);
+        world.network().heal();
+        rebooted.expectDamage();
+        moveBack.run();
+        rebooted.start();
+        send();
+        scheduler.runFor(10_000);
+        witnesses.forEach(Node::start);
+        demandService();
+    }
+
     void deliverATrueWordToALaterRun() {
         Runnable putBack = takeImage();
         write();

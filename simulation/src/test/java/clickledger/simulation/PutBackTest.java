@@ -54,10 +54,17 @@ class PutBackTest {
         new PutBackSchedule(FIRST_SEED, 3).undoAMove(5 * 60_000);
     }
 
+    /** The first host and those behind hold just what they do in {@link #aBareMajorityOfKilledProcessesNeverWaits}. */
     @Test
     @KnownIssue(failsWith = "doubt of the disk that was left behind")
     void aMoveThatIsUndoneAtOnceLosesNothing() {
         new PutBackSchedule(FIRST_SEED, 3).undoAMove(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMoveThatNeededNoWordCanBeUndoneAtOnce(int nodes) {
+        run(nodes, PutBackSchedule::undoAMoveThatOnlyTheWitnessesSaw);
     }
 
     @Test

@@ -449,6 +449,11 @@ public final class RaftMember {
         }
 
         @Override
+        public boolean knowsThisRun(MemberId other) {
+            return disk.isRunKnownTo(other.node());
+        }
+
+        @Override
         public int inquire(Inquiry inquiry) {
             return network.fellows().inquire(RaftMember.this, inquiry.fence(), testimony -> {
                 if (!frozen) {

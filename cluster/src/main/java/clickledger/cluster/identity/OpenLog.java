@@ -7,8 +7,10 @@ import clickledger.cluster.machine.Machine;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** A running log, and what the other nodes have said of it. All but {@link #mark} runs on the loop. */
@@ -22,6 +24,9 @@ final class OpenLog implements PhysicalLog.MarkStore {
 
     /** The mark that each node returned last. */
     private final Map<Integer, Mark> heard = new HashMap<>();
+
+    /** Those that are to hear of this run at once. */
+    private final Set<Integer> untold = new HashSet<>();
 
     private LongConsumer onMissed = _ -> {};
     private boolean closed;
@@ -50,10 +55,22 @@ final class OpenLog implements PhysicalLog.MarkStore {
     /** A log that some node has contradicted has failed, and no longer asks. */
     @Override
     public boolean isVouchedForBy(int node) {
-        if (node == self.node() || hasHeardFrom(node)) {
+        if (node == self.node() || heard.containsKey(node)) {
             return true;
         }
         vouching.askSoon(node);
+        return false;
+    }
+
+    @Override
+    public boolean isRunKnownTo(int node) {
+        if (heard.getOrDefault(node, Mark.NONE).run() == run) {
+            return true;
+        }
+        if (log.mark().run() == run) {
+            untold.add(node);
+            vouching.askSoon(node);
+        }
         return false;
     }
 
@@ -90,8 +107,8 @@ final class OpenLog implements PhysicalLog.MarkStore {
         return log.voters().contains(self);
     }
 
-    boolean hasHeardFrom(int node) {
-        return heard.containsKey(node);
+    boolean awaitsAnswerOf(int node) {
+        return !heard.containsKey(node) || untold.contains(node);
     }
 
     boolean hasFellow(int node) {
@@ -105,6 +122,7 @@ final class OpenLog implements PhysicalLog.MarkStore {
 
     void heard(int node, Mark held) {
         heard.put(node, held);
+        untold.remove(node);
         if (!log.runs().covers(held)) {
             stored.noteObjection(self, node, held);
             log.fail(new IOException("node " + node + " has seen the log of " + self + " go further than this disk"));

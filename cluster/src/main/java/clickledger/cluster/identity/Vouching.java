@@ -85,7 +85,7 @@ final class Vouching {
             attest(
                     node,
                     logs.stream()
-                            .filter(log -> log.hasFellow(node) || !log.hasHeardFrom(node))
+                            .filter(log -> log.hasFellow(node) || log.awaitsAnswerOf(node))
                             .toList());
         }
     }
@@ -151,7 +151,7 @@ final class Vouching {
     }
 
     private List<OpenLog> unheardBy(int node) {
-        return logs.stream().filter(log -> !log.hasHeardFrom(node)).toList();
+        return logs.stream().filter(log -> log.awaitsAnswerOf(node)).toList();
     }
 
     private List<Integer> others() {

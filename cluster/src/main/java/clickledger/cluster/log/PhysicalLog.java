@@ -47,6 +47,11 @@ public final class PhysicalLog implements RaftLog {
 
         boolean isVouchedForBy(int node);
 
+        /** See {@link RaftLog#isRunKnownTo}. */
+        default boolean isRunKnownTo(int node) {
+            return true;
+        }
+
         void heard(MemberId member, Mark mark);
 
         /** See {@link RaftLog#missed}. */
@@ -210,6 +215,11 @@ public final class PhysicalLog implements RaftLog {
     @Override
     public boolean isVouchedForBy(int node) {
         return isRunning() && witnesses.isVouchedForBy(node);
+    }
+
+    @Override
+    public boolean isRunKnownTo(int node) {
+        return isRunning() && witnesses.isRunKnownTo(node);
     }
 
     @Override

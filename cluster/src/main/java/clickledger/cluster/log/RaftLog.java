@@ -46,6 +46,9 @@ public interface RaftLog {
     /** Whether Raft messages may go to that node and come from it: it has returned its mark for this log, and that is covered. */
     boolean isVouchedForBy(int node);
 
+    /** Whether that node holds a mark of this run. If not, it is told as soon as the run has synced a record. */
+    boolean isRunKnownTo(int node);
+
     /** How far it has come. It goes with each message, so whoever relies on a promise also knows the mark that covers it. */
     Mark mark();
 
