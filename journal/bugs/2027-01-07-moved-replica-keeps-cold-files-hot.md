@@ -12,4 +12,4 @@ A ledger's files show no age by themselves, and its checkpoint is stored last. S
 
 **Cost.** None.
 
-**Test.** `ColdMoverTest.aReplicaThatIsStillBeingCopiedShedsItsOldFiles` and `aLedgerThatIsStillBeingCopied…`.
+**Test.** `ColdMoverTest.aReplicaThatIsStillBeingCopiedShedsItsOldFiles` and `aLedgerThatIsStillBeingCopied…`. It was [shown on real nodes again](../measurements/check-of-the-changed-tests.md#a-moved-replicas-cold-files-k35) for 0.4.1.
