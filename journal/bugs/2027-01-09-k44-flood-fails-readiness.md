@@ -15,3 +15,4 @@ If many are granted before the first is made, as on busy cores, they outgrow the
 **Cost.** With all six routes flooded, they can reserve three eighths of the readers' budget again, where it was under a quarter.
 
 **Test.** `FairShareTest.unreadAnswersThatOutgrowTheirRoomFailNoCheckOfReadiness` forces that order. It got 429 before.
+The script then passed three times beside a system test, and once with its control. It had also passed once before the fix, so only the test shows the difference.
