@@ -17,7 +17,7 @@ That page has a backup wait 2 minutes for a leader, and its time follow what is 
 **The cause.** `ShardBackup.get` asks the replicas for such a file. A replica asked the buckets, and answered 503. `HttpBackupSource.piece` goes through a client that repeats a 503 for 2 minutes.
 The times fit two such waits for each replica. So by the code it was 12 minutes a file with three replicas, in every backup.
 
-**The fix.** A replica that is asked for a copy answers "not found" if both buckets answer, and neither has the right bytes. Queries and exports still get 503.
+**The fix.** A replica that is asked for a copy answers "not found" if both buckets answer, and neither has the right bytes. Queries and exports still get 503. The first version gave exports 404 too, which `OffloadTest` caught.
 While a bucket is away, the replica can't know, so a backup by hand still waits for such a file.
 
 **The test** is `OffloadSimulationTest.aReplicaSaysThatAnOffloadedFileIsLostOnlyIfBothBucketsDo`, which was not run without the fix.

@@ -160,8 +160,10 @@ public final class FileSource {
                 FileRef inBuckets = offloaded.find(file.name()).orElse(null);
                 // The asker replays an old log, or has yet to hear that it needn't have the file.
                 if (inBuckets != null && inBuckets.sizeBytes() == file.sizeBytes()) {
-                    return new Chunk(
-                            offloaded.tier().reader().read(read.shard(), inBuckets, read.offset(), read.maxBytes()));
+                    return new Chunk(offloaded
+                            .tier()
+                            .reader()
+                            .readUnlessLost(read.shard(), inBuckets, read.offset(), read.maxBytes()));
                 }
                 if (folder.isAway(file)) {
                     throw new Refusal(AWAY, file + " is on a cold disk that is away");

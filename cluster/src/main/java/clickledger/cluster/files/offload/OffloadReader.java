@@ -98,10 +98,19 @@ public final class OffloadReader {
         }
     }
 
-    /** For a copy, which stops at the file's end. It is {@code NOT_FOUND} if both buckets answer, and neither has the right bytes. */
+    /** It stops at the file's end. */
     public byte[] read(ShardId shard, FileRef file, long position, int maxBytes) {
+        return read(shard, file, position, maxBytes, Refusal.Code.UNAVAILABLE);
+    }
+
+    /** The same for one who can do without the file: it is {@code NOT_FOUND} if both buckets answer, and neither has the right bytes. */
+    public byte[] readUnlessLost(ShardId shard, FileRef file, long position, int maxBytes) {
+        return read(shard, file, position, maxBytes, Refusal.Code.NOT_FOUND);
+    }
+
+    private byte[] read(ShardId shard, FileRef file, long position, int maxBytes, Refusal.Code ifLost) {
         byte[] bytes = new byte[Math.clamp(file.sizeBytes() - position, 0, maxBytes)];
-        read(shard, file, Math.min(position, file.sizeBytes()), bytes, 0, bytes.length, Refusal.Code.NOT_FOUND);
+        read(shard, file, Math.min(position, file.sizeBytes()), bytes, 0, bytes.length, ifLost);
         return bytes;
     }
 
