@@ -8,6 +8,13 @@ A40. **Found by** the independent review of what 0.4.0 admits, which a model mad
 A shard can search only by a range of event time, so it reads every click from the oldest such burst's minute to the newest's, 16,384 to a request. One late click beside a timely one thus costs all the clicks between them.
 If the burst is over the limit, `Sweep` reads them once more to void it. A pass is one piece, so the timely clicks' voids wait too.
 
+**Measured** on one node, on three cores that other work shared. It had 10 million lone clicks of six hours, and a watching rule with a limit of 5. Each request had a timely burst and a late one, and each age was tried three times.
+The delay grows by about 0.5 s for each million clicks between the two. The brief's six hours have 500 million; that size was not run.
+
+| the late burst's age | none | 1 h | 3 h | 6 h |
+|---|---|---|---|---|
+| until both were voided, s | 0.9 to 1.1 | 1.9 to 2.1 | 3.1 to 3.4 | 5.9 to 6.0 |
+
 **No fix was built.** These were weighed, by reasoning:
 
 | option | why it doesn't do |

@@ -21,5 +21,7 @@ For a time in the past, the command can't tell that from a right void. Say a fil
 to the second row and retracted. The cluster has the same verdicts, and the command the same file, as after a correction. Withdrawing the first void would bill a fraudulent click with exit code 0.
 Leaving it costs a second command, with `--all` or the printed list. So that behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case. It demands the opposite of what a test of the correction would, on the same input, so there is no `@KnownIssue` test.
 
-The argument was first taken to cover all times, but the check's script gives one two days ahead. A void that is over 24 h 10 min ahead of its own stamp can take no click that had happened when it was sent, so it is
+The check's script `small_file_faults.py` still reports this: its wrong time is a day old and two days from the click's, so a backfill could bring a click of its own.
+
+The argument does not cover a time in the future. A void that is over 24 h 10 min ahead of its own stamp can take no click that had happened when it was sent, so it is
 a mistake whatever the file once said. `--retract` now withdraws such a void of its file. `VoidFilesTest.aRetractionTakesTheVoidFromBeforeATimeInTheFutureWasCorrected` failed without that.
