@@ -1,4 +1,4 @@
-# After *Understood*, the console entered an unanswered credit twice (open)
+# After *Understood*, the console entered an unanswered credit twice
 
 **Found by** the independent check of users' tools, made by a model, in Chromium behind haproxy.
 
@@ -17,6 +17,9 @@ That is right for an entry that is stored. For one that still may be, the id is 
   After a reload the first tab has no notice, and its repeat is a second credit. The confirmation warns of that only if the first try is stored by then.
 - A tab still says "Enter it again; it counts once" after another tab has done so. Its repeat is a second credit, of which the confirmation does warn.
 
-**A fix to try.** Keep the id of an entry that is not stored until its repeat has an outcome, and let the button only hide the words. Keep a list of ids for each advertiser, and put a notice's id into `sentIds`.
+**Fix.** An id is forgotten only once it is known to be stored. For one that is not, the button only hides the words, which come back if it is stored later.
+Each id has its own key in local storage, with its amount, so that a repeat finds its own among several. A page keeps the ids that it has told of, and looks again after the confirmation.
 
-**Test.** None yet. The script is `known-issues/operator/understood_credits_twice.py` in the system tests' resources.
+**What lost.** No button on that notice: an entry that was given up would be shown for ever. One id for an advertiser, drawn after the confirmation: the second tab's different entry would then use up the first's id. Neither was built.
+
+**Tests.** Four in `ConsoleMoneyTest`, in Chromium: `aTryThatIsNotStoredSoFarKeepsItsIdOnceThatIsUnderstood`, and three with two tabs. All failed before. The check's script passes, also with `--control`.

@@ -9,7 +9,9 @@ import { formatMinute } from "../lib/time.js";
 import { confirmed, field, form, idField, reasonField } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { card, note, notice } from "../ui/parts.js";
-import { markSeen, markSent, nextCreditId, unanswered } from "./unanswered.js";
+import { markNoted, markSeen, markSent, newCreditId, unanswered } from "./unanswered.js";
+
+/** @typedef {import("./unanswered.js").Sent} Sent */
 
 const KINDS = ["goodwill", "pricing", "overdelivery", "fraud"];
 const MICRO_DIGITS = 6;
@@ -30,13 +32,13 @@ const LABELS = {
 export function entryCard(visit, listAgain) {
   const { signal } = visit;
   const enteredId = visit.query.entered;
-  /** By advertiser. This form's retry keeps its id even if another tab has seen the outcome. @type {Map<string, string>} */
-  const sentIds = new Map();
+  /** What this page has sent or told of, by id. A repeat from here keeps its id even if another tab has seen the outcome. */
+  const awaited = new Map(unanswered().map((sent) => [sent.creditId, sent]));
   const earlier = h(
     "div",
     { class: "stack" },
     enteredId && lookUp(enteredId, signal, (entry) => entry && notice("good", "Entered: ", entryWords(entry), ".")),
-    unanswered().map((sent) => lookUp(sent.creditId, signal, (entry) => lostAnswerNotice(sent, entry))),
+    unanswered().map((sent) => lookUp(sent.creditId, signal, (entry) => lostAnswerNotice(sent, entry, forget))),
   );
   const fields = [
     idField("Advertiser id", "advertiser", { required: true }),
@@ -54,23 +56,33 @@ export function entryCard(visit, listAgain) {
     field("Public reason, which the advertiser sees", "public_reason", { maxlength: 1024, size: 50 }),
   ];
 
+  /** @param {string} creditId */
+  function forget(creditId) {
+    awaited.delete(creditId);
+    markSeen(creditId);
+  }
+
   /** @param {Record<string, string>} values */
   async function enter(values) {
     const { advertiser } = values;
-    const creditId = sentIds.get(advertiser) ?? nextCreditId(advertiser);
-    if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, creditId, signal))))
+    const micros = String(microsOf(values));
+    const tries = () => [...awaited.values(), ...unanswered()].filter((sent) => sent.advertiser === advertiser);
+    const repeatedId = () => tries().find((sent) => sent.micros === micros)?.creditId;
+    const plannedId = repeatedId() ?? tries()[0]?.creditId ?? newCreditId();
+    if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, plannedId, signal))))
       return null;
+    // Another tab may have sent this entry while the question was open.
+    const creditId = repeatedId() ?? plannedId;
     fill(earlier);
     // After a reload, the entry before would pass for this one.
     history.replaceState(null, "", changed(visit, { entered: undefined }));
-    sentIds.set(advertiser, creditId);
-    markSent(advertiser, creditId);
+    awaited.set(creditId, { creditId, advertiser, micros });
+    markSent({ creditId, advertiser, micros });
     const notEntered = await send(values, creditId, signal);
     if (signal.aborted) return null;
     // Not as the form's outcome, which an edit in the meantime would keep from being shown.
     fill(earlier, notEntered);
-    sentIds.delete(advertiser);
-    markSeen(advertiser, creditId);
+    forget(creditId);
     if (notEntered) listAgain();
     else go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
     return null;
@@ -174,12 +186,15 @@ function lookUp(creditId, signal, render) {
 }
 
 /**
- * @param {{advertiser: string, creditId: string}} sent
+ * @param {Sent} sent
  * @param {Api.Credit | undefined} entry
+ * @param {(creditId: string) => void} forget
  */
-function lostAnswerNotice({ advertiser, creditId }, entry) {
+function lostAnswerNotice({ advertiser, creditId, isNoted }, entry, forget) {
+  if (isNoted && !entry) return null;
   function dismiss() {
-    markSeen(advertiser, creditId);
+    if (entry) forget(creditId);
+    else markNoted(creditId);
     element.remove();
   }
   const element = notice(

@@ -1,39 +1,50 @@
 // @ts-check
-// The ids of entries that were sent, and whose outcome the user has not seen. The advertiser's next entry takes the same id,
-// so at most one of the two is stored. Local storage outlasts a reload and a closed tab. It holds only ids.
+// The ids of entries that were sent, and whose outcome the user has not seen. The advertiser's next entry takes such an id,
+// so at most one of the two is stored. Local storage outlasts a reload and a closed tab. Each id has its own key, so that
+// no tab overwrites another's.
 import { session } from "../lib/session.js";
 
+/**
+ * @typedef {object} Sent
+ * @property {string} creditId
+ * @property {string} advertiser
+ * @property {string} micros tells which of an advertiser's unanswered entries is being repeated
+ * @property {boolean} [isNoted] whether the user has read that it is not stored so far
+ */
+
 function prefix() {
-  return `clickledger.unanswered ${JSON.stringify(session().identity.name)} `;
+  return `clickledger.unanswered-entry ${JSON.stringify(session().identity.name)} `;
 }
 
-/** @returns {{advertiser: string, creditId: string}[]} */
+/** @returns {Sent[]} */
 export function unanswered() {
   return Object.entries(localStorage)
     .filter(([key]) => key.startsWith(prefix()))
-    .map(([key, creditId]) => ({ advertiser: key.slice(prefix().length), creditId }));
+    .map(([, sent]) => JSON.parse(sent));
 }
 
-/** @param {string} advertiser */
-export function nextCreditId(advertiser) {
-  return (
-    localStorage.getItem(prefix() + advertiser) ??
-    `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`
-  );
+export function newCreditId() {
+  return `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
 }
 
-/**
- * @param {string} advertiser
- * @param {string} creditId
- */
-export function markSent(advertiser, creditId) {
-  localStorage.setItem(prefix() + advertiser, creditId);
+/** @param {Sent} sent */
+export function markSent(sent) {
+  localStorage.setItem(prefix() + sent.creditId, JSON.stringify(sent));
 }
 
 /**
- * @param {string} advertiser
+ * The id is kept, since the entry may still arrive.
  * @param {string} creditId
  */
-export function markSeen(advertiser, creditId) {
-  if (localStorage.getItem(prefix() + advertiser) === creditId) localStorage.removeItem(prefix() + advertiser);
+export function markNoted(creditId) {
+  const sent = unanswered().find((other) => other.creditId === creditId);
+  if (sent) markSent({ ...sent, isNoted: true });
+}
+
+/**
+ * Only for an id that is stored.
+ * @param {string} creditId
+ */
+export function markSeen(creditId) {
+  localStorage.removeItem(prefix() + creditId);
 }

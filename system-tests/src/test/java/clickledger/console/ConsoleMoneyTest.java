@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,19 +83,83 @@ class ConsoleMoneyTest {
 
     @Test
     void aTryThatArrivesAfterAReloadAndItsRepeatAddsNothing() {
-        browser.script("""
-                const real = fetch;
-                window.fetch = (url, request) => request.method !== 'POST' ? real(url, request)
-                    : Promise.reject(window.held = request.body)""");
-        enter(43, "7");
-        browser.sees(UNKNOWN);
-        Object held = browser.script("return JSON.parse(window.held)");
+        fillIn(43, "7");
+        Object held = confirmAndHold();
         browser.reload();
         enter(43, "7");
         browser.seesInCard("Entries, oldest first", "7.00");
 
         change("/v1/credits", held);
         assertThat(microsOf(43)).containsExactly(7_000_000L);
+    }
+
+    @Test
+    void aTryThatIsNotStoredSoFarKeepsItsIdOnceThatIsUnderstood() {
+        fillIn(63, "80");
+        Object held = confirmAndHold();
+        browser.reload();
+        browser.seesInCard("New entry", "advertiser 63 got no answer");
+        browser.click("Understood");
+        browser.reload();
+        browser.seesInCard("New entry", "Advertiser id");
+        browser.awaitLoaded();
+        assertThat(browser.textOfCard("New entry")).doesNotContain("advertiser 63");
+        enter(63, "80");
+        browser.seesInCard("New entry", "Entered:");
+
+        change("/v1/credits", held);
+        assertThat(microsOf(63)).containsExactly(80_000_000L);
+    }
+
+    @Test
+    void twoTabsUnansweredEntriesForOneAdvertiserEachCountOnce() {
+        fillIn(64, "5");
+        browser.seesIn("dialog", "5.00");
+        Object first = inAnotherTab(() -> {
+            fillIn(64, "80");
+            return confirmAndHold();
+        });
+        Object second = confirmAndHold();
+        for (String amount : List.of("80", "5")) {
+            browser.reload();
+            enter(64, amount);
+            browser.seesInCard("New entry", "Entered:", "a credit of " + amount + ".00");
+        }
+
+        change("/v1/credits", first);
+        change("/v1/credits", second);
+        assertThat(microsOf(64)).containsExactly(80_000_000L, 5_000_000L);
+    }
+
+    @Test
+    void aConfirmationThatWasOpenRepeatsAnotherTabsUnansweredEntry() {
+        fillIn(65, "80");
+        browser.seesIn("dialog", "80.00");
+        Object held = inAnotherTab(() -> {
+            fillIn(65, "80");
+            return confirmAndHold();
+        });
+        browser.click("Enter the credit");
+        browser.seesInCard("New entry", "Entered:");
+
+        change("/v1/credits", held);
+        assertThat(microsOf(65)).containsExactly(80_000_000L);
+    }
+
+    @Test
+    void aPageThatAsksForARepeatCountsItOnceThoughAnotherTabHasMadeIt() {
+        fillIn(66, "80");
+        confirmAndHold();
+        browser.reload();
+        browser.seesInCard("New entry", "advertiser 66 got no answer");
+        inAnotherTab(() -> {
+            enter(66, "80");
+            return Browser.soon().until(() -> browser.textOfCard("New entry"), text -> text.contains("Entered:"));
+        });
+        enter(66, "80");
+
+        browser.seesInCard("New entry", "from an earlier try");
+        assertThat(microsOf(66)).containsExactly(80_000_000L);
     }
 
     @Test
@@ -274,6 +339,27 @@ class ConsoleMoneyTest {
         browser.script("window.fetch = () => Promise.reject(new TypeError('down'))");
         browser.sees("which may be down");
         assertThat(browser.textOfCard("Nodes")).doesNotContain("ready");
+    }
+
+    /** Gives the request, which has not left the browser. */
+    private static Object confirmAndHold() {
+        browser.script("""
+                const real = fetch;
+                window.fetch = (url, request) => request.method !== 'POST' ? real(url, request)
+                    : Promise.reject(window.held = request.body)""");
+        browser.click("Enter the credit");
+        browser.sees(UNKNOWN);
+        return browser.script("return JSON.parse(window.held)");
+    }
+
+    private static Object inAnotherTab(Supplier<Object> steps) {
+        return browser.inAnotherTab(() -> {
+            browser.start(cluster.node(1).url());
+            browser.signIn(cluster.node(1).token());
+            browser.sees("Sign out");
+            browser.open("/credits");
+            return steps.get();
+        });
     }
 
     private static void loseAnswersOf(String path) {
