@@ -1,4 +1,4 @@
-# With Kafka's own `Flatten`, the sink billed a null cost at its schema's default (open)
+# With Kafka's own `Flatten`, the sink billed a null cost at its schema's default
 
 **Found by** the independent check of users' tools, made by a model, with Kafka 4.4. It is what [the fix of K106](2027-01-09-k106-sink-misreads-bytes-and-defaults.md) left.
 
@@ -10,6 +10,10 @@ With `ReplaceField` or `TimestampConverter` in its place, the record was rejecte
 
 **Cause.** `Flatten` puts the default in whatever that setting says, and Connect doesn't refuse a setting that a transform lacks. `SinkSettings.keepsNulls` believes the setting for every transform, and so turns the guard off.
 
-**A fix to try.** Believe the setting only of a transform whose own `config()` defines it, or of those that are known to obey it.
+**Fix.** The sink makes each transform and asks its `config()`, and believes the setting only if that defines it. One that it can't load is not believed. Kafka's transforms that read no field of the value, such as `RegexRouter`, need no setting.
 
-**Test.** None yet. The script is `known-issues/operator/flatten_bills_a_default.py` in the system tests' resources.
+**What lost.** A list of the transforms that obey: the sink runs on workers from 3.6 on, and whether a transform has the setting depends on the release.
+
+**Cost.** Behind `Flatten`, a record that really has the default is a dead letter too. Nothing tells the two apart, so the schema must lose its default.
+
+**Test.** `ClickLedgerSinkTaskTest.aDefaultCostIsBilledOnlyIfItCannotHaveBeenANull` now names real transforms. Its three new cases failed before. The check's script passes on a real broker, also with `--control`.

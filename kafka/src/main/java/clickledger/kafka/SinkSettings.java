@@ -29,9 +29,13 @@ import org.apache.kafka.common.config.ConfigDef.Range;
 import org.apache.kafka.common.config.ConfigDef.ValidString;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigValue;
+import org.apache.kafka.connect.transforms.Transformation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A connector's settings, and what may be wrong with them. */
 final class SinkSettings extends AbstractConfig {
+    private static final Logger LOG = LoggerFactory.getLogger(SinkSettings.class);
     private static final String PREFIX = "clickledger.";
     private static final String URLS = PREFIX + "urls";
     private static final String TOKEN = PREFIX + "token";
@@ -55,15 +59,20 @@ final class SinkSettings extends AbstractConfig {
     private static final Pattern CONVERTERS_THAT_NEVER_FAIL =
             Pattern.compile("(org\\.apache\\.kafka\\.connect\\.\\w+\\.)?(ByteArray|String)(Converter)?");
 
+    private static final Pattern TRANSFORMS_THAT_READ_NO_VALUE =
+            Pattern.compile("org\\.apache\\.kafka\\.connect\\.transforms\\."
+                    + "(Filter|RegexRouter|TimestampRouter|InsertHeader|DropHeaders|HoistField\\$Value|\\w+\\$Key)");
+
     static final String HOW_TO_KEEP_NULLS = "name the " + CONVERTER + " in the connector, with " + CONVERTER
             + REPLACES_NULL + "=false for JsonConverter or " + CONVERTER + IGNORES_DEFAULT
-            + "=true for another, and set transforms.NAME" + REPLACES_NULL + "=false for each transform";
+            + "=true for another, and set transforms.NAME" + REPLACES_NULL
+            + "=false for each transform; with one that lacks that setting, as Flatten does, remove the default";
 
-    private final boolean keepsNulls;
+    private final Map<String, String> given;
 
     private SinkSettings(Map<String, String> given) {
         super(definition(), given, false);
-        keepsNulls = keepsNulls(given);
+        this.given = given;
     }
 
     static SinkSettings of(Map<String, String> given) {
@@ -189,7 +198,7 @@ final class SinkSettings extends AbstractConfig {
 
     FieldMapping mapping() {
         FieldMapping mapping = new FieldMapping(kind(), getList(FIELDS));
-        return keepsNulls ? mapping.trustingDefaults() : mapping;
+        return keepsNulls(given) ? mapping.trustingDefaults() : mapping;
     }
 
     /** Converters and transforms put defaults in unless told not to. The worker's converter ignores the connector's settings. */
@@ -202,8 +211,26 @@ final class SinkSettings extends AbstractConfig {
         return converterKeeps
                 && Stream.of(text(given, TRANSFORMS).split(",", -1))
                         .filter(name -> !name.isBlank())
-                        .allMatch(name -> text(given, "transforms." + name.trim() + REPLACES_NULL)
-                                .equalsIgnoreCase("false"));
+                        .allMatch(name -> transformKeepsNulls(given, TRANSFORMS + "." + name.trim()));
+    }
+
+    private static boolean transformKeepsNulls(Map<String, String> given, String prefix) {
+        String type = text(given, prefix + ".type");
+        return TRANSFORMS_THAT_READ_NO_VALUE.matcher(type).matches()
+                || (text(given, prefix + REPLACES_NULL).equalsIgnoreCase("false") && canKeepNulls(type));
+    }
+
+    /** Connect takes a setting that a transform lacks, as Flatten lacks this one, and as all do in older releases. */
+    private static boolean canKeepNulls(String type) {
+        try (Transformation<?> transform = Class.forName(type, false, SinkSettings.class.getClassLoader())
+                .asSubclass(Transformation.class)
+                .getConstructor()
+                .newInstance()) {
+            return transform.config().names().contains(REPLACES_NULL.substring(1));
+        } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
+            LOG.warn("can't tell whether the transform {} keeps nulls: {}", type, e.toString());
+            return false;
+        }
     }
 
     ClientOptions client() {

@@ -266,6 +266,9 @@ class ClickLedgerSinkTaskTest {
             AvroConverter, replace.null.with.default=false, '', false
             JsonConverter, replace.null.with.default=false, 'keeps, replaces', false
             JsonConverter, replace.null.with.default=false, keeps, true
+            JsonConverter, replace.null.with.default=false, 'keeps, routes', true
+            JsonConverter, replace.null.with.default=false, 'keeps, flattens', false
+            JsonConverter, replace.null.with.default=false, unknown, false
             org.apache.kafka.connect.json.JsonConverter, replace.null.with.default=false, '', true
             AvroConverter, ignore.default.for.nullables=true, '', true
             """)
@@ -276,7 +279,17 @@ class ClickLedgerSinkTaskTest {
         settings.put("value.converter", converter);
         settings.put("value.converter." + option.replaceFirst("=.*", ""), option.replaceFirst(".*=", ""));
         settings.put("transforms", transforms);
-        settings.put("transforms.keeps.replace.null.with.default", "false");
+        Map.of(
+                        "keeps", "ReplaceField$Value",
+                        "replaces", "ReplaceField$Value",
+                        "routes", "RegexRouter",
+                        "flattens", "Flatten$Value",
+                        "unknown", "Unknown")
+                .forEach((name, type) ->
+                        settings.put("transforms." + name + ".type", "org.apache.kafka.connect.transforms." + type));
+        for (String name : List.of("keeps", "flattens", "unknown")) {
+            settings.put("transforms." + name + ".replace.null.with.default", "false");
+        }
         Schema bid = SchemaBuilder.struct()
                 .field(
                         "cost",
